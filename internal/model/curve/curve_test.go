@@ -48,7 +48,7 @@ func TestCircleBecomesFewSmoothSegments(t *testing.T) {
 func TestRoundedRectangleBecomesFourLines(t *testing.T) {
 	t.Parallel()
 	rectangle := buildPolygon(Point{0, 0}, Point{30, 0}, Point{30, 20}, Point{0, 20})
-	path := FitPath(rectangle.Flatten(0.1).Resample(0.7).blur(1).Resample(0.7), testOptions)
+	path := FitPath(blurPolyline(rectangle.Flatten(0.1).Resample(0.7), 1).Resample(0.7), testOptions)
 	require.True(t, path.IsClosed())
 	require.Len(t, path, len(rectangle))
 	for i := range path {
@@ -109,4 +109,10 @@ func TestWarpedPathFollowsTheWarpedPoints(t *testing.T) {
 	for _, point := range path.Flatten(1).Resample(10) {
 		require.Less(t, computeDistance(mapPoint(point), warped.Paths[0].Flatten(0.01)), 0.15)
 	}
+}
+
+func blurPolyline(points Polyline, sigma float64) Polyline {
+	weights := listGaussianWeights(sigma)
+	points.blur(points, make(Polyline, len(points)+2*len(weights)), weights)
+	return points
 }

@@ -66,14 +66,17 @@ func fitSegment(points Polyline, startTangent, endTangent Point, tolerance float
 	length := points.ComputeLength()
 	for range iterationCount {
 		segment = solveSegment(points, times, startTangent, endTangent, length)
-		maxSquaredError := 0.0
+		linear, quadratic := segment[1].Subtract(segment[0]).Scale(3), segment[0].Add(segment[2]).Subtract(segment[1].Scale(2)).Scale(3)
+		cubic, maxSquaredError := segment[3].Subtract(segment[0]).Subtract(linear).Subtract(quadratic), 0.0
 		for i := 1; i < len(points)-1; i++ {
 			// One Newton step moves the parameter toward the nearest point of the segment.
-			residual, velocity := points[i].Subtract(segment.computePoint(times[i])), segment.computeVelocity(times[i])
+			t := times[i]
+			residual := points[i].Subtract(cubic.Scale(t).Add(quadratic).Scale(t).Add(linear).Scale(t).Add(segment[0]))
+			velocity := cubic.Scale(3 * t).Add(quadratic.Scale(2)).Scale(t).Add(linear)
 			if squaredError := residual.Dot(residual); squaredError >= maxSquaredError {
 				maxSquaredError, worstIndex = squaredError, i
 			}
-			times[i] = min(max(times[i]+residual.Dot(velocity)/(velocity.Dot(velocity)+1e-9), 0), 1)
+			times[i] = clampUnit(t + residual.Dot(velocity)/(velocity.Dot(velocity)+1e-9))
 		}
 		if math.Sqrt(maxSquaredError) < tolerance {
 			return segment, 0

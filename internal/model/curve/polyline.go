@@ -55,37 +55,50 @@ func (p Polyline) ComputeTangent(index, reach int) Point {
 	return p.getExtendedPoint(index + reach).Subtract(p.getExtendedPoint(index - reach)).Normalize()
 }
 
-// blur applies a Gaussian with a standard deviation of sigma indexes. The ends of an open polyline stay.
-func (p Polyline) blur(sigma float64) Polyline {
-	radius := int(2.5*sigma) + 1
-	weights, sum := make([]float64, 2*radius+1), 0.0
-	for i := range weights {
-		weights[i] = math.Exp(-0.5 * float64((i-radius)*(i-radius)) / (sigma * sigma))
-		sum += weights[i]
+// blur sets result to p after the symmetric filter weights. The ends of an open polyline stay. padded is a buffer for p and the
+// filter's reach on each side, and result may be its start or p.
+func (p Polyline) blur(result, padded Polyline, weights []float64) {
+	radius, isClosed, first, last := len(weights)-1, p.IsClosed(), p[0], p[len(p)-1]
+	copy(padded[radius:], p)
+	for i := range radius {
+		padded[i], padded[radius+len(p)+i] = p.getExtendedPoint(i-radius), p.getExtendedPoint(len(p)+i)
 	}
-	padded := make(Polyline, len(p)+2*radius)
-	for i := range padded {
-		padded[i] = p.getExtendedPoint(i - radius)
-	}
-	result := make(Polyline, len(p))
 	for i := range result {
-		var total Point
-		for offset, point := range padded[i:][:len(weights)] {
-			total = total.Add(point.Scale(weights[offset]))
+		window := padded[i:][:2*radius+1]
+		total := window[radius].Scale(weights[0])
+		for offset := 1; offset < len(weights); offset++ {
+			total = total.Add(window[radius-offset].Add(window[radius+offset]).Scale(weights[offset]))
 		}
-		result[i] = total.Scale(1 / sum)
+		result[i] = total
 	}
-	if !p.IsClosed() {
-		result[0], result[len(p)-1] = p[0], p[len(p)-1]
+	if !isClosed {
+		result[0], result[len(p)-1] = first, last
 	}
-	return result
+}
+
+// listGaussianWeights returns the weights of the offsets from 0, for a standard deviation of sigma.
+func listGaussianWeights(sigma float64) []float64 {
+	weights, sum := make([]float64, int(2.5*sigma)+2), -1.0
+	base := math.Exp(-0.5 / (sigma * sigma))
+	weight, ratio := 1.0, base
+	for offset := range weights {
+		weights[offset], sum = weight, sum+2*weight
+		weight, ratio = weight*ratio, ratio*base*base
+	}
+	for offset := range weights {
+		weights[offset] /= sum
+	}
+	return weights
 }
 
 // Smooth removes oscillations with periods below about 6 sigma indexes from evenly spaced points. Unlike a single blur, it barely
 // shrinks bends, because it adds back the blurred residual.
 func (p Polyline) Smooth(sigma float64) Polyline {
-	result := p.blur(sigma)
-	for i, point := range result.blur(sigma) {
+	weights := listGaussianWeights(sigma)
+	result, padded := make(Polyline, len(p)), make(Polyline, len(p)+2*(len(weights)-1))
+	p.blur(result, padded, weights)
+	result.blur(padded[:len(p)], padded, weights)
+	for i, point := range padded[:len(p)] {
 		result[i] = result[i].Scale(2).Subtract(point)
 	}
 	return result

@@ -2,6 +2,7 @@ package vectorizer
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model/curve"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
@@ -18,13 +19,14 @@ func traceContours(source plane.Plane, level float32) (contours []curve.Polyline
 	values, width := source.Values, source.Width
 	// Every contour has a crossing to the left of some pixel. isVisited marks those pixels.
 	isVisited := make([]bool, len(values))
+	var contour curve.Polyline
 	for index, value := range values {
 		if value <= level || values[index-1] > level || isVisited[index] {
 			continue
 		}
-		var contour curve.Polyline
+		contour = contour[:0]
 		start := crossing{index, -1, 0}
-		for current := start; contour == nil || current != start; {
+		for current := start; len(contour) == 0 || current != start; {
 			inside, outward, forward := current.inside, current.x+current.y*width, -current.y+current.x*width
 			isVisited[inside] = isVisited[inside] || outward == -1
 			distance := float64((values[inside] - level) / (values[inside] - values[inside+outward]))
@@ -40,7 +42,7 @@ func traceContours(source plane.Plane, level float32) (contours []curve.Polyline
 				current.x, current.y = -current.y, current.x
 			}
 		}
-		contours = append(contours, append(contour, contour[0]))
+		contours = append(contours, slices.Concat(contour, contour[:1]))
 	}
 	return contours
 }
@@ -61,8 +63,12 @@ type fillOptions struct {
 
 // appendFill appends a shape with the given ink for the pixels of source above level, unless there are none.
 func appendFill(shapes []curve.Shape, source plane.Plane, level, ink float32, options fillOptions) []curve.Shape {
+	return appendContours(shapes, traceContours(source, level), ink, options)
+}
+
+func appendContours(shapes []curve.Shape, contours []curve.Polyline, ink float32, options fillOptions) []curve.Shape {
 	var paths []curve.Path
-	for _, contour := range traceContours(source, level) {
+	for _, contour := range contours {
 		if computeArea(contour) >= options.minArea {
 			paths = append(paths, curve.FitPath(contour.Resample(sampleSpacing), options.fit))
 		}

@@ -26,9 +26,10 @@ func traceFaithfully(ink plane.Plane, size int) sketchParts {
 	// Without strokes, a drawing is hard to edit. So only a loss of a whole feature leads to that.
 	const maxLostAreaWithStrokes, maxWrongAreaWithLines = 8 * maxLostArea, 2 * maxWrongArea
 	const maxLossShare = 0.7 // A smaller gain is not worth the further shapes.
-	marks := newMarkReference(ink)
+	marks, smoothed := newMarkReference(ink), removeCheckerboard(ink)
+	silhouette := findSilhouette(smoothed)
 	runAttempt := func(keepsTones bool) attempt {
-		parts := traceParts(ink, keepsTones)
+		parts := traceParts(smoothed, silhouette, keepsTones)
 		rendered, distortion := parts.chooseLines(ink, marks)
 		var lostArea, wrongArea float64
 		if !parts.isGrainy { // Grain has every tone, and another attempt would turn it into strokes.
@@ -51,7 +52,7 @@ func traceFaithfully(ink plane.Plane, size int) sketchParts {
 	}
 	if best.wrongArea > maxWrongAreaWithLines {
 		// Many fine lines would become soft shapes that no editor can handle, so the tones must be flat and much closer.
-		flat := sketchParts{shading: traceFlatTones(ink, best.parts.outline), outline: best.parts.outline}
+		flat := sketchParts{shading: traceFlatTones(ink, best.parts.outline, marks), outline: best.parts.outline}
 		if len(flat.shading) > 0 {
 			if _, wrongArea := marks.measureWrongAreas(rasterizePlane(flat.buildDrawing(0), ink)); wrongArea <= maxWrongArea {
 				return flat
@@ -64,9 +65,9 @@ func traceFaithfully(ink plane.Plane, size int) sketchParts {
 // measureLostArea returns the core area in which ink is an even tone and rendered has another one, or in which ink is a texture
 // that rendered lacks.
 func measureLostArea(rendered, ink plane.Plane) float64 {
-	const noiseSigma = 0.6 // The blur removes the checkerboard of generators.
+	const noiseSigma = 0.6 // The blur removes the checkerboard of generators, and two thirds of the finest stripes.
 	const evenRadius, maxEvenRange, maxToneError, darkInk = 2, 0.08, 0.045, 0.88
-	const textureRadius, minTextureRange, minKeptShare = 4, 0.14, 0.55
+	const textureRadius, minTextureRange, minKeptShare = 4, 0.06, 0.55
 	rendered, ink = rendered.Blur(noiseSigma), ink.Blur(noiseSigma)
 	localRanges, inkRanges, renderedRanges := measureRanges(ink, evenRadius), measureRanges(ink, textureRadius), measureRanges(rendered, textureRadius)
 	hasWrongTone, hasLostTexture := plane.New(ink.Width, ink.Height), plane.New(ink.Width, ink.Height)

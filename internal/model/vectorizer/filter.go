@@ -7,6 +7,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/model/curve"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
 	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
@@ -15,6 +16,12 @@ import (
 
 // gridScale is the number of grid pixels per sketch pixel along each axis. Lines are traced on the grid.
 const gridScale = 3
+
+// allocatePlane returns a plane of undefined values that lives until tape is released. Clearing and collecting the temporary planes
+// would be a tenth of the time.
+func allocatePlane(tape *nn.Tape, width, height int) plane.Plane {
+	return plane.Plane{Width: width, Height: height, Values: tape.NewInput(nn.NewShape(1, height, width, 1)).Values}
+}
 
 func clonePlane(source plane.Plane) plane.Plane {
 	source.Values = slices.Clone(source.Values)
@@ -49,12 +56,15 @@ func reduceNeighbors(function kernel.Function, result, center, source []float32,
 
 // reduceDisk returns the kernel.Minimum or kernel.Maximum over an octagon of a positive radius around each pixel.
 func reduceDisk(function kernel.Function, source plane.Plane, radius int) plane.Plane {
+	tape := nn.AcquireTape()
+	defer nn.ReleaseTape(tape)
 	current := source.Values
-	var buffers [2][]float32
+	buffers := [2][]float32{make([]float32, len(current)), allocatePlane(tape, source.Width, source.Height).Values}
+	if (radius+radius/2)%2 == 1 { // The last buffer is the result.
+		slices.Reverse(buffers[:])
+	}
 	getBuffer := func() []float32 {
-		if buffers[0], buffers[1] = buffers[1], buffers[0]; buffers[0] == nil {
-			buffers[0] = make([]float32, len(current))
-		}
+		slices.Reverse(buffers[:])
 		return buffers[0]
 	}
 	for step := range radius {
@@ -92,12 +102,12 @@ func openPlane(source plane.Plane, radius int) plane.Plane {
 	return opened
 }
 
-// enlargePlane interpolates source with Catmull-Rom splines.
-func enlargePlane(source plane.Plane, scale int) plane.Plane {
+// enlargePlane interpolates source with Catmull-Rom splines. The result belongs to tape.
+func enlargePlane(tape *nn.Tape, source plane.Plane, scale int) plane.Plane {
 	upsampleTransposed := func(source plane.Plane) plane.Plane {
-		transposed := plane.New(source.Height, source.Width)
+		transposed := allocatePlane(tape, source.Height, source.Width)
 		kernel.Transpose(transposed.Values, source.Values, source.Height, source.Width, source.Height)
-		result := plane.New(transposed.Width, scale*transposed.Height)
+		result := allocatePlane(tape, transposed.Width, scale*transposed.Height)
 		for y := range result.Height {
 			center := (float64(y)+0.5)/float64(scale) - 0.5
 			first, t := int(math.Floor(center))-1, float32(center-math.Floor(center))
@@ -112,12 +122,14 @@ func enlargePlane(source plane.Plane, scale int) plane.Plane {
 
 // enlargeSharply makes each edge steeper by the factor gain, between the tones on its two sides. Even tones stay as they are.
 func enlargeSharply(source plane.Plane, scale int, gain float32) plane.Plane {
+	tape := nn.AcquireTape()
+	defer nn.ReleaseTape(tape)
 	enlargeExtrema := func(function kernel.Function) []float32 {
 		extrema := plane.New(source.Width, source.Height)
 		source.ReduceNeighborhoods(function, extrema.Values)
-		return enlargePlane(extrema, scale).Values
+		return enlargePlane(tape, extrema, scale).Values
 	}
-	result, low, high := enlargePlane(source, scale), enlargeExtrema(kernel.Minimum), enlargeExtrema(kernel.Maximum)
+	result, low, high := clonePlane(enlargePlane(tape, source, scale)), enlargeExtrema(kernel.Minimum), enlargeExtrema(kernel.Maximum)
 	for index, value := range result.Values {
 		middle := (low[index] + high[index]) / 2
 		result.Values[index] = plane.Clamp(plane.Clamp(middle+gain*(value-middle), low[index], high[index]), 0, 1)

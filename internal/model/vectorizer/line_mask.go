@@ -8,6 +8,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/model/curve"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
 	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
@@ -37,7 +38,9 @@ func (b bitmap) getIndex(point curve.Point) int {
 // contrast has the sketch's resolution. It also returns the indexes of the pixels.
 func segmentLines(contrast plane.Plane, minContrast float32) (mask bitmap, indexes []int32) {
 	// These taps have a standard deviation of 0.35 pixels.
-	smooth := enlargePlane(contrast.Blur(0.43), gridScale)
+	tape := nn.AcquireTape()
+	defer nn.ReleaseTape(tape)
+	smooth := enlargePlane(tape, contrast.Blur(0.43), gridScale)
 	values, width := smooth.Values, smooth.Width
 	peaks := plane.New(contrast.Width, contrast.Height)
 	computeCellMaxima(smooth).ReduceNeighborhoods(kernel.Maximum, peaks.Values)

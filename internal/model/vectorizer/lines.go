@@ -7,6 +7,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/model/curve"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
 	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
@@ -44,7 +45,9 @@ func traceLines(ink plane.Plane, outline []*stroke, wide regions) []line {
 			contrast.Values[index] *= isEntry.Values[index]
 		}
 	}
-	tracer := lineTracer{background: wide.tones, contrast: enlargePlane(contrast, gridScale)}
+	tape := nn.AcquireTape()
+	defer nn.ReleaseTape(tape)
+	tracer := lineTracer{background: wide.tones, contrast: enlargePlane(tape, contrast, gridScale)}
 	var indexes []int32
 	minContrast := float32(minLineContrast)
 	if wide.isGrainy {

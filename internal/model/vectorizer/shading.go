@@ -1,6 +1,7 @@
 package vectorizer
 
 import (
+	"math"
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model/curve"
@@ -23,29 +24,55 @@ func listLevels(levelCount int) (inks []float32) {
 	return inks
 }
 
-// traceTones returns nested shapes for the ascending inks.
-func traceTones(tones plane.Plane, inks []float32, options fillOptions) (shapes []curve.Shape) {
-	lower := float32(0)
-	for _, ink := range inks {
-		count := len(shapes)
-		if shapes, lower = appendFill(shapes, tones, (lower+ink)/2, ink, options), ink; len(shapes) == count {
-			break
-		}
-	}
-	return shapes
+// toneContours holds the borders of the region that is at least about as dark as ink.
+type toneContours struct {
+	ink      float32
+	contours []curve.Polyline
 }
 
-// traceEditableTones is traceTones with a coarser fit if the result has too many segments for an editor.
-func traceEditableTones(tones plane.Plane, inks []float32, options fillOptions) []curve.Shape {
-	const maxSegmentCount, maxRetryCount, maxTolerance = 1900, 3, 1.2
-	for retry := 0; ; retry++ {
-		shapes, segmentCount := traceTones(tones, inks, options), 0
-		for _, shape := range shapes {
-			for _, path := range shape.Paths {
-				segmentCount += 1 + len(path)
-			}
+// traceToneContours takes ascending inks.
+func traceToneContours(tones plane.Plane, inks []float32) (levels []toneContours) {
+	lower, darkest := float32(0), slices.Max(tones.Values)
+	for _, ink := range inks {
+		if threshold := (lower + ink) / 2; threshold < darkest {
+			levels, lower = append(levels, toneContours{ink, traceContours(tones, threshold)}), ink
 		}
-		if segmentCount <= maxSegmentCount || retry == maxRetryCount {
+	}
+	return levels
+}
+
+// fitTones returns one nested shape per level, or false as soon as they have over maxNodeCount nodes.
+func fitTones(levels []toneContours, options fillOptions, maxNodeCount int) (shapes []curve.Shape, isComplete bool) {
+	for _, level := range levels {
+		count := len(shapes)
+		if shapes = appendContours(shapes, level.contours, level.ink, options); len(shapes) == count {
+			break
+		}
+		if maxNodeCount -= countNodes(shapes[count:]); maxNodeCount < 0 {
+			return nil, false
+		}
+	}
+	return shapes, true
+}
+
+func countNodes(shapes []curve.Shape) (count int) {
+	for _, shape := range shapes {
+		for _, path := range shape.Paths {
+			count += 1 + len(path)
+		}
+	}
+	return count
+}
+
+// traceEditableTones returns nested shapes for the ascending inks, with a coarser fit if they and otherShapes have too many nodes for an editor.
+func traceEditableTones(tones plane.Plane, inks []float32, options fillOptions, otherShapes []curve.Shape) []curve.Shape {
+	const maxNodeCount, maxToneNodeCount, maxRetryCount, maxTolerance = 2450, 1900, 5, 1.2
+	levels, allowedCount := traceToneContours(tones, inks), min(maxToneNodeCount, maxNodeCount-countNodes(otherShapes))
+	for retry := 0; ; retry++ {
+		if retry == maxRetryCount {
+			allowedCount = math.MaxInt
+		}
+		if shapes, isComplete := fitTones(levels, options, allowedCount); isComplete {
 			return shapes
 		}
 		options.minArea, options.fit.Tolerance = 1.6*options.minArea, min(1.6*options.fit.Tolerance, maxTolerance)
@@ -54,7 +81,7 @@ func traceEditableTones(tones plane.Plane, inks []float32, options fillOptions) 
 
 // traceShading traces smooth tones, in steps that are too small to show as bands. It omits the steps that only edges have,
 // which would blur those edges.
-func traceShading(tones plane.Plane) []curve.Shape {
+func traceShading(tones plane.Plane, otherShapes []curve.Shape) []curve.Shape {
 	const levelCount, maxEvenRange, minEvenArea = 32, 0.06, 30
 	levels := slices.Insert(listLevels(levelCount), 0, 0)
 	evenAreas := make([]int, len(levels))
@@ -69,20 +96,20 @@ func traceShading(tones plane.Plane) []curve.Shape {
 			inks = append(inks, level)
 		}
 	}
-	return traceEditableTones(tones, inks, fillOptions{minArea: 20, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 2.5, CornerCount: 5}})
+	return traceEditableTones(tones, inks, fillOptions{minArea: 20, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 2.5, CornerCount: 5}}, otherShapes)
 }
 
 var grainOptions = fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 1, CornerCount: 3}}
 
 // traceGrain traces a texture, which hides the steps between its tones.
-func traceGrain(grain plane.Plane) []curve.Shape {
-	return traceEditableTones(grain, listLevels(10), grainOptions)
+func traceGrain(grain plane.Plane, otherShapes []curve.Shape) []curve.Shape {
+	return traceEditableTones(grain, listLevels(10), grainOptions, otherShapes)
 }
 
 // traceAllTones traces the whole sketch as tones with steep edges.
 func traceAllTones(ink plane.Plane) []curve.Shape {
 	const scale = 2
-	shapes := traceTones(enlargeSharply(ink, scale, 2), listLevels(12), grainOptions)
+	shapes, _ := fitTones(traceToneContours(enlargeSharply(ink, scale, 2), listLevels(12)), grainOptions, math.MaxInt)
 	return curve.Drawing{{Shapes: shapes}}.Transform(1.0/scale, curve.Point{})[0].Shapes
 }
 
@@ -104,12 +131,23 @@ func selectLevels(tones plane.Plane) []float32 {
 }
 
 // traceFlatTones traces all that is inside outline as a few flat tones. It returns no shape if those cannot show ink.
-func traceFlatTones(ink plane.Plane, outline []*stroke) []curve.Shape {
+func traceFlatTones(ink plane.Plane, outline []*stroke, marks *markReference) []curve.Shape {
 	const scale, outlineRadius = 2, 3
 	inside := multiplyPlanes(removeStrokes(ink, openPlane(ink, outlineRadius), outline), limitToOutline(findSilhouette(ink), outline))
 	tones := enlargeSharply(inside.Blur(0.5), scale, 2)
+	levels := selectLevels(tones)
+	if levels == nil {
+		return nil
+	}
+	// Curves are no closer than the quantized pixels, and cost several times as much.
+	withPaper := slices.Insert(slices.Clone(levels), 0, 0)
+	quantized := tones.MapValues(func(tone float32) float32 { return withPaper[findNearestLevel(withPaper, tone)] }).Resize(ink.Width, ink.Height)
+	quantized = mixPlanes(quantized, ink, rasterizePlane(widenStrokes(outline, 2), ink))
+	if _, wrongArea := marks.measureWrongAreas(quantized); wrongArea > maxWrongArea {
+		return nil
+	}
 	options := fillOptions{minArea: 12, fit: curve.FitOptions{Tolerance: 1, SmoothingCount: 2, CornerCount: 4}}
-	return curve.Drawing{{Shapes: traceEditableTones(tones, selectLevels(tones), options)}}.Transform(1.0/scale, curve.Point{})[0].Shapes
+	return curve.Drawing{{Shapes: traceEditableTones(tones, levels, options, listShapes(outline))}}.Transform(1.0/scale, curve.Point{})[0].Shapes
 }
 
 // removeStrokes replaces the ink under strokes and their blurred edges with tones.

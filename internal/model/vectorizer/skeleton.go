@@ -1,6 +1,7 @@
 package vectorizer
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sync"
@@ -26,32 +27,51 @@ func getLinks(neighborhood uint8) uint8 {
 	return neighborhood &^ (bits.RotateLeft8(straight, 1) | bits.RotateLeft8(straight, -1))
 }
 
-// listRemovable tells by neighborhood whether a pixel is not an end, and its removal keeps the topology (Yokoi's number is 1).
-var listRemovable = sync.OnceValue(func() (isRemovable [256]bool) {
-	for neighborhood := range isRemovable {
-		clearBits := ^uint8(neighborhood)
-		transitions := clearBits & straightNeighbors &^ (bits.RotateLeft8(clearBits, -1) & bits.RotateLeft8(clearBits, -2))
-		isRemovable[neighborhood] = bits.OnesCount8(transitions) == 1 && bits.OnesCount8(uint8(neighborhood)) > 1
+// isRemovable reports whether a pixel is not an end, and its removal keeps the topology (Yokoi's number is 1).
+func isRemovable(neighborhood uint8) bool {
+	clearBits := ^neighborhood
+	transitions := clearBits & straightNeighbors &^ (bits.RotateLeft8(clearBits, -1) & bits.RotateLeft8(clearBits, -2))
+	return bits.OnesCount8(transitions) == 1 && bits.OnesCount8(neighborhood) > 1
+}
+
+// getWindow has one bit for each of the 3×3 pixels around index, row by row.
+func (b bitmap) getWindow(index int32) uint32 {
+	loadRow := func(center int) uint32 { return binary.LittleEndian.Uint32(b.pixels[center-1:]) }
+	rows := loadRow(int(index)-b.width) | loadRow(int(index))<<3 | loadRow(int(index)+b.width)<<6
+	return rows&0o111 | rows>>7&0o222 | rows>>14&0o444
+}
+
+// listRemovableWindows has for the top, bottom, right and left side a 1 for each window whose center is a removable pixel of that side.
+var listRemovableWindows = sync.OnceValue(func() (tables [4][512]uint8) {
+	const width, center = 3, 4
+	for window := range tables[0] {
+		pixels := make([]uint8, width*width)
+		for bit := range pixels {
+			pixels[bit] = uint8(window >> bit & 1)
+		}
+		for side, offset := range [...]int{-width, width, 1, -1} {
+			if pixels[center] > pixels[center+offset] && isRemovable(bitmap{width, pixels}.getNeighborhood(center)) {
+				tables[side][window] = 1
+			}
+		}
 	}
-	return isRemovable
+	return tables
 })
 
 // thin removes the border pixels of b from each side in turn until lines of one pixel remain. indexes has the pixels that are set,
 // and the result those that remain.
 func (b bitmap) thin(indexes []int32) []int32 {
-	isRemovable, offsets := listRemovable(), b.listNeighborOffsets()
-	var candidates []int32
+	tables, candidates := listRemovableWindows(), make([]int32, len(indexes))
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
-		for _, side := range [...]int32{offsets[6], offsets[2], offsets[0], offsets[4]} {
-			candidates = candidates[:0]
-			for _, index := range indexes {
-				if b.pixels[index] > b.pixels[index+side] && isRemovable[b.getNeighborhood(index)] {
-					candidates = append(candidates, index)
-				}
+		for side := range tables {
+			count := 0
+			for _, index := range indexes { // A branch here is unpredictable, and takes twice as long.
+				candidates[count] = index
+				count += int(tables[side][b.getWindow(index)])
 			}
 			// Rosenfeld showed that removing all of one side's candidates at once keeps the topology.
-			for _, index := range candidates {
+			for _, index := range candidates[:count] {
 				b.pixels[index], hasChanged = 0, true
 			}
 		}
@@ -61,7 +81,12 @@ func (b bitmap) thin(indexes []int32) []int32 {
 }
 
 func (b bitmap) selectSetPixels(indexes []int32) []int32 {
-	return slices.DeleteFunc(indexes, func(index int32) bool { return b.pixels[index] == 0 })
+	count := 0
+	for _, index := range indexes {
+		indexes[count] = index
+		count += int(b.pixels[index])
+	}
+	return indexes[:count]
 }
 
 func (b bitmap) countLinks(index int32) int {

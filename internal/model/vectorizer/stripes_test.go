@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // checkStripeContrast returns an error unless dark stripes with lighter gaps of 1 pixel keep over a third of their contrast after tracing.
@@ -36,5 +34,7 @@ func TestFineDarkStripesStayStripes(t *testing.T) {
 
 func TestFaintFineStripesStayStripes(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "fine-stripes", checkStripeContrast(3, 190))
+	for _, period := range []int{2, 3, 4} {
+		require.NoError(t, checkStripeContrast(period, 190))
+	}
 }

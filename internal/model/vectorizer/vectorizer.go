@@ -55,10 +55,8 @@ type sketchParts struct {
 	isGrainy  bool
 }
 
-// traceParts passes keepsTones to traceOutline and findRegions.
-func traceParts(original plane.Plane, keepsTones bool) (parts sketchParts) {
-	ink := removeCheckerboard(original)
-	silhouette := findSilhouette(ink)
+// traceParts takes the result of removeCheckerboard and its silhouette. It passes keepsTones to traceOutline and findRegions.
+func traceParts(ink, silhouette plane.Plane, keepsTones bool) (parts sketchParts) {
 	outline, penWidth := traceOutline(ink, silhouette, keepsTones)
 	parts.outline = assignPens(convertToStrokes(outline), outlineWidthRatio)
 	wide := findRegions(ink, rasterizePlane(widenStrokes(parts.outline, 0.5), ink), penWidth, keepsTones)
@@ -71,13 +69,22 @@ func traceParts(original plane.Plane, keepsTones bool) (parts sketchParts) {
 	case wide.isGrainy:
 		parts.lines, parts.measuredLines = selectLongStrokes(parts.lines, minLineLengthOnGrain), nil
 		grain := removeStrokes(ink, wide.tones, slices.Concat(parts.outline, parts.lines))
-		parts.shading = traceGrain(multiplyPlanes(grain, limitToOutline(silhouette, parts.outline)))
+		parts.shading = traceGrain(multiplyPlanes(grain, limitToOutline(silhouette, parts.outline)), parts.listOtherShapes())
 	case wide.hasShading:
-		parts.shading = traceShading(multiplyPlanes(wide.tones.Blur(0.7), limitToOutline(silhouette, parts.outline)))
+		parts.shading = traceShading(multiplyPlanes(wide.tones.Blur(0.7), limitToOutline(silhouette, parts.outline)), parts.listOtherShapes())
 	case len(wide.washes) > 0:
 		parts.washes = wide.traceWashes(limitToOutline(silhouette, parts.outline))
 	}
 	return parts
+}
+
+// listOtherShapes returns the most shapes that a drawing can have besides its tones.
+func (p sketchParts) listOtherShapes() []curve.Shape {
+	lines := p.lines
+	if len(p.measuredLines) > len(lines) {
+		lines = p.measuredLines
+	}
+	return slices.Concat(p.fills, listShapes(lines), listShapes(p.outline))
 }
 
 func (p sketchParts) buildDrawing(minLineLength float64) curve.Drawing {
