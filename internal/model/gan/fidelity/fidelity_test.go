@@ -123,7 +123,7 @@ func newCurvedSeamStyle(blotInk float32) style {
 		sampleField := func(size int) plane.Plane {
 			return plane.Generate(size, size, func(int, int) float32 { return random.Float32() }).Resize(testSize, testSize)
 		}
-		seams, blots, mask := sampleField(testSize/4), sampleField(testSize/16).SelectAbove(0.7), shirt.DrawMask(testSize)
+		seams, blots, mask := sampleField(testSize/4), sampleField(testSize/16).SelectAbove(0.8), shirt.DrawMask(testSize)
 		return plane.Generate(testSize, testSize, func(x, y int) float32 {
 			seam := 0.8 * plane.ConvertBool(math.Abs(float64(seams.GetPixel(x, y))-0.5) < 0.05)
 			return max(outline.GetPixel(x, y), mask.GetPixel(x, y)*max(seam, blotInk*blots.GetPixel(x, y)))
