@@ -137,12 +137,21 @@ func (d *driver) runUntilDone(ctx context.Context) error {
 	}
 	closed := make(chan error, 1)
 	go func() { closed <- d.closeDisk(err == nil) }()
-	select {
-	case closeErr := <-closed:
-		return errors.Join(err, closeErr)
-	case <-time.After(closeTimeout):
-		return errors.Join(err, errStorageUnresponsive)
+	ticker := time.NewTicker(protocol.TickInterval)
+	defer ticker.Stop()
+	return errors.Join(err, waitForClose(closed, ticker.C))
+}
+
+// waitForClose counts closeTimeout in ticks, which a paused process misses, so that a pause does not count as a stalled disk.
+func waitForClose(closed <-chan error, ticks <-chan time.Time) error {
+	for range closeTimeout / protocol.TickInterval {
+		select {
+		case err := <-closed:
+			return err
+		case <-ticks:
+		}
 	}
+	return errStorageUnresponsive
 }
 
 // closeDisk flushes if asked to, which spares the next start from replaying the log.
