@@ -28,17 +28,47 @@ detector and stopped with SIGSTOP for 0.8 to 2 s, about every 5 s, on 32 cores w
   warped onto their sketches, which gives the position of the ink away.
 - `TestAgentsWorkThroughHTTPSProxyAndAfterSleep` failed only because the SIGCONT of this method also woke an agent that the test had stopped.
 
-**Left.** With the race detector at nice 10 and a load of 140 to 180, processes stood still for over 2 s at a time, and seven tests failed, all within the same three
-minutes. Four exceeded the 2 minutes of a fixture: `TestRefreshOfAMixWithoutWeightsReturnsToEqualShares`, `TestHolderKeepsAWithdrawalWhileOffline`,
-`TestOwnerSeesDataProblemsSplitsAStyleAndBlendsItsParts` and `TestPagesSetAndFollowTerms`. The causes of the others were not examined:
-`TestFailingWorkerChangesNoImportOrTraining` (the worker got no task), `TestOutlineEditorKeepsACorrectionThatWasSavedMeanwhile` and
-`TestSharingFormKeepsItsStyleWhileThatIsAbsent`.
-
 The property tests also passed once with `RAPID_SEED=20270110`.
 
-On a virtual machine that lost 40 to 65% of its time to its host, 37 tests failed with the race detector: 17 in `studio`, 13 in `studio/web`, 6 in `studio/terms`, and
-`TestDownloadsDoNotBlockEventsWhileTheUplinkIsCongested`. Most exceeded a timeout, one of them that of a loopback dial. These look like races of the tests, and are not fixed:
+## Failures on starved machines
 
-- That test of the server blocks every later write of the studio, so a new dial after a stall never completes.
-- `TestPromotedStandbyAcceptsNoRevokedToken` had its promotion refused, and `TestStandbyWithALostStateDoesNotTakeOver` failed its last assertion.
-- `openEditorWithStroke` found no open editor after its click, in both starved runs.
+At a load of 140 to 180 seven tests failed, and on a virtual machine that lost 40 to 65% of its time 37 did. Most exceeded the 2 minutes of a fixture.
+Random stalls reproduced few of the others, because their windows are short. So each suspected delay was put into a scratch copy of the code.
+"Shown" means that the old test fails with that delay and the new one passes. It does not prove that the same delay caused the original failure.
+
+| Test | Cause | Evidence | Fix |
+|---|---|---|---|
+| `TestPromotedStandbyAcceptsNoRevokedToken` and six other promotions | A stopping agent tries to release its lease for only 2 s | Shown for two, by skipping the release | They wait for an expired lease, as the command demands |
+| `TestStandbyWithALostStateDoesNotTakeOver` | A read of the lease that timed out, or a late update between its two reads | Inferred | Both reads must succeed, and follow the lease's expiry |
+| `TestFailingWorkerChangesNoImportOrTraining` | A worker that polls 0.5 s late loses its slot, and the agent trains | Shown with 3 s after each task | The tests of trusted workers pause that timer until the training has ended |
+| `TestSharingFormKeepsItsStyleWhileThatIsAbsent` | A toast disappears after 7 s | Shown with 9 s after the click | A toast also waits for 50 evaluations by the test |
+| `openEditorWithStroke` | The page abandons a request after 45 s. The outline takes 2.4 s with the race detector. | Shown with 47 s in `GetOutline` | That timer does not run in browser tests |
+| `TestDownloadsDoNotBlockEventsWhileTheUplinkIsCongested` | A stall causes a new dial, whose writes the test blocks | Inferred | The simulated clock |
+| `TestMigrationSurvivesAKillAtAnyStep` | The migration ended before the test's next SIGSTOP, so it saw 1 state | With stalls of 0.3 s, 5 of 9 runs failed. Now none does, with 31 to 63 states. | On Linux, inotify sends SIGSTOP at each change of a file |
+| `TestNodeWhoseCertificateIsNotYetValidNeedsNoRecovery` | A node that is silent for 4 s counts as lost | Inferred. 30 runs passed. | It judges the first results that took less than 4 s |
+| `TestPagesSetAndFollowTerms` | Two full trainings | | Shortened ones. The expected label follows the agent's verdict. |
+| `TestOwnerApprovesAndVetoesMixes` and two others that count deltas | A slow mix adds a preview to the ledger | Failed after a stall of 10 s | They count rounds, and allow no entry of another mix |
+| Any test that stops a node | [The node blamed its disk for a pause](bugs/pause-reported-as-stalled-disk.md) | Failed after a stall of 10 s | In the product |
+
+## Slow packages
+
+With the race detector, `studio/styles` took 12 to 19 minutes and `coordinator/state` about 8, mostly on one core. These runs had `GOMAXPROCS=6` beside a load of 40 to 100,
+so their wall times are upper bounds.
+
+| Change | Package | CPU time | Wall time |
+|---|---|---|---|
+| Parallel tests, each PNG file encoded once, pooled decompressors in the image cache | `styles` | 538 s | 252 s |
+| The cache does not compress an image of under 4,000 bytes | `styles` | 358 s | 172 s |
+| The race detector clears its shadow memory in place, and the longest test's cases are parallel | `styles` | 298 s | 78 s |
+| Parallel property tests, and the check of a restarted replica on all cores | `state` | 448 s | 191 s |
+| The race detector clears its shadow memory in place | `state` | 339 s | 136 s |
+
+The race detector drops a quarter of what is put into a `sync.Pool`, so a pool of large compressors saves little in tests.
+
+## Left
+
+- Each stall of 2 s or more stops a cluster's logical clock for 5 s, by design. With a stall of 1 to 3 s every 2 s on average, tests that wait for a studio to become offline took over
+  100 s, and `TestEarlierHomeDoesNotUndoALaterWithdrawal` and `TestClonedAgentIsFencedUntilTheOriginalStops` exceeded their 2 minutes.
+- In the tests of `studio`, one timeout of 2 minutes still bounds all calls that use a studio's `ctx`.
+- The stalled runs were without the race detector, one to four for each of `studio`, `studio/web`, `studio/terms`, `studio/standby`, `admin`, `server`, `cli` and `client`.
+  They find only wide windows.

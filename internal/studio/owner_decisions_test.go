@@ -96,8 +96,7 @@ func TestRequiringApprovalHoldsOnlyAMixWithoutADelta(t *testing.T) {
 	close(blocker.opened)
 	requester.requireFinalState("started", stateComplete)
 	requester.waitForPause("held", 1, mixes.ReasonNotApproved)
-	deltas, _ := member.readLedger()
-	require.Len(t, deltas, testRoundCount)
+	member.requireDeltasOfOneMix()
 }
 
 func TestApprovalOutlastsLostState(t *testing.T) {

@@ -65,8 +65,7 @@ func TestOwnerApprovesAndVetoesMixes(t *testing.T) {
 	callAgent(member, member.api.ApproveMix, getNumberSelector(approved))
 	require.Contains(t, requester.requireFinalState("vetoed", stateFailed).GetExplanation(), "its owner vetoed the mix")
 	requester.requireFinalState("approved", stateComplete)
-	deltas, _ := member.readLedger()
-	require.Len(t, deltas, testRoundCount)
+	member.requireDeltasOfOneMix()
 }
 
 func TestMixIsFoundByNameAndStaysDeleted(t *testing.T) {
