@@ -232,19 +232,6 @@ func (l *Listing) HasChangedDirectory() bool {
 // the target of a link to a directory has changed.
 func (l *Listing) HasChangedLayout() bool { return l.layoutStatuses.hasChanged() }
 
-// HasChangedFile reports whether a pair's file has changed since the scan. It returns false once ctx has ended.
-func (s *Style) HasChangedFile(ctx context.Context) bool {
-	errChanged := errors.New("a file has changed")
-	return errors.Is(runOnAllCores(ctx, len(s.pairs), func(_ context.Context, index int) error {
-		for _, file := range s.pairs[index] {
-			if current, _ := readFileStatus(filepath.Join(s.directory, file.path)); current != file.status {
-				return errChanged
-			}
-		}
-		return nil
-	}), errChanged)
-}
-
 // ListVersionKeys returns the keys of the files of all pairs.
 func (l *Listing) ListVersionKeys() map[importing.VersionKey]bool {
 	keys := map[importing.VersionKey]bool{}

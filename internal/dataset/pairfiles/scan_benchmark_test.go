@@ -31,7 +31,7 @@ func BenchmarkChangeChecks(b *testing.B) {
 	b.Run("files", func(b *testing.B) {
 		for b.Loop() {
 			for _, style := range listing.Styles {
-				require.False(b, style.HasChangedFile(b.Context()))
+				require.Equal(b, FilesUnchanged, style.FindFileChange(b.Context(), nil))
 			}
 		}
 	})

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
 const (
@@ -104,14 +105,15 @@ func (g *uploadGuard) checkUnwatchedFiles() {
 	if listing == nil || listing.IsWatched || !g.startedFullCheckCount.CompareAndSwap(earlierCount, earlierCount+1) {
 		return
 	}
-	hasChangedFile := map[string]bool{}
+	hasChangedFile, needsScan := map[string]bool{}, false
 	for _, listed := range listing.Styles {
 		// Other uploads rely on this check, so it ends only with the agent.
-		if listed.HasChangedFile(g.config.Group.GetContext()) {
+		change := listed.FindFileChange(g.config.Group.GetContext(), g.fingerprints)
+		if needsScan = needsScan || change != pairfiles.FilesUnchanged; change == pairfiles.FilesChanged {
 			hasChangedFile[listed.Name] = true
 		}
 	}
-	if len(hasChangedFile) > 0 || listing.HasChangedDirectory() {
+	if needsScan || listing.HasChangedDirectory() {
 		g.updateView(func(next *view) {
 			if next.requiredScanCount = g.requestScan(); next.getListing() == listing {
 				next.changedStyles = hasChangedFile

@@ -37,6 +37,29 @@ func TestUploadEndsAtTheFirstCheckAfterAnUnwatchedFileHasChanged(t *testing.T) {
 	})
 }
 
+func TestOnlyOtherBytesInAnUnwatchedFileAbortAnUpload(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		sources, _ := f.startWithUnwatchedFile()
+		path := filepath.Join(f.directory, "sketches/000003.png")
+		require.NoError(t, f.RunWhileValid(t.Context(), "", sources, func(ctx context.Context) error {
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+			f.advanceToNextScan()
+			return ctx.Err()
+		}))
+		require.NoError(t, f.CheckSourcesOnDisk(t.Context(), "", sources))
+		f.state.scanTrigger = nil // The check itself must find an edit that keeps the size.
+		require.ErrorIs(t, f.RunWhileValid(t.Context(), "", sources, func(ctx context.Context) error {
+			contents, err := os.ReadFile(path)
+			require.NoError(t, err)
+			contents[len(contents)-20] ^= 1
+			require.NoError(t, os.WriteFile(path, contents, 0o600))
+			time.Sleep(uploadCheckInterval + time.Millisecond)
+			return ctx.Err()
+		}), context.Canceled)
+	})
+}
+
 func TestUploadOfUnwatchedFilesIsCheckedAgainAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
