@@ -2,10 +2,10 @@ package cleanup
 
 import (
 	"errors"
-	"image"
 	"math"
 	"slices"
 
+	"github.com/sketchmix/sketchmix/internal/common/slicepool"
 	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
 )
 
@@ -20,6 +20,9 @@ const (
 	crossedCellsPerLength = 4 / math.Pi
 )
 
+// planePool holds buffers with one value per cell.
+var planePool slicepool.Pool[float64]
+
 // ConvertToSketch returns size×size values of ink: the fraction of the paper's luminance that is absorbed. Transparency,
 // padding and whatever surrounds the sheet are paper. reduced.size must be a multiple of size.
 func ConvertToSketch(reduced *decoding.ReducedImage, size int) ([]uint8, error) {
@@ -29,28 +32,36 @@ func ConvertToSketch(reduced *decoding.ReducedImage, size int) ([]uint8, error) 
 	if err != nil {
 		return nil, err
 	}
-	means, peaks := make([]float64, len(reduced.Cells)), make([]float64, len(reduced.Cells))
-	for index, value := range reduced.Cells {
-		if image.Pt(index%reduced.Size, index/reduced.Size).In(sheet) {
-			means[index] = value.Coverage * decoding.White * (1 - value.FlattenAlpha(decoding.LuminancePlane, decoding.White)/paper)
+	cellCount := len(reduced.Cells)
+	planes := planePool.GetZeroedSlice(3 * cellCount)
+	defer planePool.PutSlice(planes)
+	means, peaks, strokeInk := planes[:cellCount], planes[cellCount:2*cellCount], planes[2*cellCount:]
+	inkPerLuminance := decoding.White / paper
+	for y := sheet.Min.Y; y < sheet.Max.Y; y++ {
+		for index := y*reduced.Size + sheet.Min.X; index < y*reduced.Size+sheet.Max.X; index++ {
+			value := &reduced.Cells[index]
+			means[index] = value.Coverage * (decoding.White - value.FlattenAlpha(decoding.LuminancePlane, decoding.White)*inkPerLuminance)
 			peaks[index] = decoding.White * (1 - (decoding.White-value.MaxDarkness)/paper)
 		}
 	}
-	factor := reduced.Size / size
-	strokeInk, strokeWidth := measureStrokes(means, peaks, reduced.Size)
+	factor, strokeWidth := reduced.Size/size, measureStrokes(strokeInk, means, peaks, reduced.Size)
 	gain := 1.0
 	if width := strokeWidth / float64(factor); width < minStrokeWidth && max(reduced.Width, reduced.Height) >= 2*size {
 		gain = math.Pow(width/minStrokeWidth, strokeWidthExponent-1)
 	}
-	widened, limits := make([]float64, size*size), make([]float64, size*size)
-	for index, mean := range means {
-		target := index/reduced.Size/factor*size + index%reduced.Size/factor
-		widened[target] += (mean + (gain-1)*strokeInk[index]) / float64(factor*factor)
-		limits[target] = max(limits[target], peaks[index])
-	}
-	sketch := make([]uint8, size*size)
-	for index := range sketch {
-		sketch[index] = decoding.RoundToByte(min(widened[index], limits[index])) // No pixel is darker than the pen.
+	sketch, cellShare := make([]uint8, size*size), 1/float64(factor*factor)
+	for y := range size {
+		for x := range size {
+			var widened, limit float64
+			for cellY := y * factor; cellY < (y+1)*factor; cellY++ {
+				for index := cellY*reduced.Size + x*factor; index < cellY*reduced.Size+(x+1)*factor; index++ {
+					if widened += (means[index] + (gain-1)*strokeInk[index]) * cellShare; peaks[index] > limit {
+						limit = peaks[index]
+					}
+				}
+			}
+			sketch[y*size+x] = min(decoding.RoundToByte(widened), decoding.RoundToByte(limit)) // No pixel is darker than the pen.
+		}
 	}
 	if slices.Max(sketch) == 0 {
 		return nil, errors.New("sketch is blank; scan or export it again")
@@ -58,10 +69,9 @@ func ConvertToSketch(reduced *decoding.ReducedImage, size int) ([]uint8, error) 
 	return sketch, nil
 }
 
-// measureStrokes returns each cell's ink that belongs to a stroke, and the strokes' mean width in cells, which is infinite
-// if there is no thin one. The inside of a tone or of a dense hatch is no stroke, so it keeps its mean.
-func measureStrokes(means, peaks []float64, size int) (strokeInk []float64, width float64) {
-	strokeInk = make([]float64, len(means))
+// measureStrokes sets strokeInk, which is zero, to each cell's ink that belongs to a stroke. It returns the strokes' mean width in cells, which
+// is infinite if there is no thin one. The inside of a tone or of a dense hatch is no stroke, so it keeps its mean.
+func measureStrokes(strokeInk, means, peaks []float64, size int) (width float64) {
 	var inkSum, capacitySum float64
 	for index, peak := range peaks {
 		if peak < minStrokeContrast {
@@ -79,8 +89,8 @@ func measureStrokes(means, peaks []float64, size int) (strokeInk []float64, widt
 		}
 	}
 	if inkSum <= 0 || inkSum >= capacitySum {
-		return strokeInk, math.Inf(1)
+		return math.Inf(1)
 	}
 	// A stroke of width w touches crossedCellsPerLength + w cells per unit of length, and fills w of them.
-	return strokeInk, crossedCellsPerLength * inkSum / (capacitySum - inkSum)
+	return crossedCellsPerLength * inkSum / (capacitySum - inkSum)
 }

@@ -38,22 +38,36 @@ func computeToneFraction(luminances []float64, tone float64) float64 {
 	return float64(count) / float64(max(1, len(luminances)))
 }
 
+// countAtMost replaces a sort where only a quantile's side of limit matters.
+func countAtMost(values []float64, limit float64) (count int) {
+	for _, value := range values {
+		if value <= limit {
+			count++
+		}
+	}
+	return count
+}
+
 // measurePaper returns the paper's luminance: white if 5% of the sheet is white, so that a clean file is unchanged
 // however much of it is toned, and otherwise the median of the cells near the 95th percentile. It returns an error unless
 // the sheet holds dark lines on light paper.
 func measurePaper(reduced *decoding.ReducedImage, sheet image.Rectangle) (float64, error) {
-	luminances := reduced.ListValues(sheet, decoding.LuminancePlane, decoding.White)
-	slices.Sort(luminances)
-	paper := decoding.White
-	if brightest := luminances[len(luminances)*19/20]; brightest <= decoding.White-0.5 {
-		first, _ := slices.BinarySearch(luminances, brightest-paperTolerance)
+	luminances := reduced.AppendValues(planePool.GetSlice(len(reduced.Cells))[:0], sheet, decoding.LuminancePlane, decoding.White)
+	defer planePool.PutSlice(luminances)
+	paper, brightestIndex := decoding.White, len(luminances)*19/20
+	if countAtMost(luminances, decoding.White-0.5) > brightestIndex {
+		slices.Sort(luminances)
+		first, _ := slices.BinarySearch(luminances, luminances[brightestIndex]-paperTolerance)
 		paper = luminances[(first+len(luminances))/2]
 	}
 	border := decoding.ComputeMedian(reduced.ListBorder(sheet, decoding.LuminancePlane, decoding.White))
 	var lighterSum, darkerSum float64
 	for _, luminance := range luminances {
-		lighterSum += max(0, luminance-border-paperTolerance)
-		darkerSum += max(0, border-luminance-toneTolerance)
+		if lightness := luminance - border; lightness > paperTolerance {
+			lighterSum += lightness - paperTolerance
+		} else if lightness < -toneTolerance {
+			darkerSum -= lightness + toneTolerance
+		}
 	}
 	hasLightLines := lighterSum > minInvertedQuotient*darkerSum &&
 		computeToneFraction(luminances, border) >= minInvertedPaperFraction

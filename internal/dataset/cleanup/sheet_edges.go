@@ -33,14 +33,14 @@ func findSheet(reduced *decoding.ReducedImage) image.Rectangle {
 		coordinate *int
 		step       int
 	}{{&sheet.Min.X, 1}, {&sheet.Max.X, -1}, {&sheet.Min.Y, 1}, {&sheet.Max.Y, -1}} {
-		var lines [][]float64
+		var areas []image.Rectangle
 		start := *edge.coordinate
 		for !sheet.Empty() {
 			outer := sheet
 			*edge.coordinate += edge.step
-			lines = append(lines, reduced.ListValues(subtractRectangle(outer, sheet), decoding.LuminancePlane, decoding.White))
+			areas = append(areas, subtractRectangle(outer, sheet))
 		}
-		*edge.coordinate = start + edge.step*measureStripWidth(lines)
+		*edge.coordinate = start + edge.step*measureStripWidth(reduced, areas)
 	}
 	if sheet == bounds || !isSheet(reduced, sheet, bounds) {
 		return bounds
@@ -84,17 +84,22 @@ func listOutermostLines(area image.Rectangle) [4]image.Rectangle {
 	return lines
 }
 
-// measureStripWidth returns the number of lines, which run from the outside inward, that hold part of a strip beside the sheet.
-func measureStripWidth(lines [][]float64) int {
-	lastIndex := len(lines) - 1 - 3*edgeLineCount
+// measureStripWidth returns the number of areas, which are lines that run from the outside inward, that hold part of a strip beside the sheet.
+func measureStripWidth(reduced *decoding.ReducedImage, areas []image.Rectangle) int {
+	var lines [][]float64
+	lastIndex := len(areas) - 1 - 3*edgeLineCount
 	for index := 0; index <= lastIndex; index++ {
+		for len(lines) <= index+3*edgeLineCount {
+			lines = append(lines, reduced.ListValues(areas[len(lines)], decoding.LuminancePlane, decoding.White))
+		}
 		steps, changedCount := slices.Clone(lines[index+edgeLineCount]), 0.0
 		for position, outer := range lines[index] {
 			if steps[position] -= outer; math.Abs(steps[position]) > paperTolerance {
 				changedCount++
 			}
 		}
-		if math.Abs(decoding.ComputeMedian(steps)) > toneTolerance {
+		medianIndex := len(steps) / 2
+		if countAtMost(steps, toneTolerance) <= medianIndex || countAtMost(steps, math.Nextafter(-toneTolerance, math.Inf(-1))) > medianIndex {
 			if edgeWidth := measureEdgeWidth(lines[index:][:3*edgeLineCount+1]); edgeWidth > 0 {
 				return index + edgeWidth
 			}

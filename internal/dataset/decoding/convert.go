@@ -21,44 +21,45 @@ func (c *cell) FlattenAlpha(plane int, backdrop float64) float64 {
 	if c.Coverage < minCoverage {
 		return backdrop
 	}
-	return (c.Planes[plane] + (c.Coverage-c.Planes[OpacityPlane]/White)*backdrop) / c.Coverage
+	return (c.Planes[plane] + (c.Coverage-c.Planes[OpacityPlane]*(1/White))*backdrop) / c.Coverage
 }
 
 // ConvertToPhoto fills transparency with white (black behind a white garment) and pads with the border's median. The
 // photo is in color if reduced has the color planes.
 func ConvertToPhoto(reduced *ReducedImage) ([]uint8, error) {
 	var totalLuminance, totalOpacity float64
-	for _, value := range reduced.Cells {
-		totalLuminance += value.Planes[LuminancePlane]
-		totalOpacity += value.Planes[OpacityPlane] / White
+	for index := range reduced.Cells {
+		totalLuminance += reduced.Cells[index].Planes[LuminancePlane]
+		totalOpacity += reduced.Cells[index].Planes[OpacityPlane]
 	}
-	if totalOpacity < minCoverage {
+	if totalOpacity /= White; totalOpacity < minCoverage {
 		return nil, errors.New("photo is fully transparent; export it again")
 	}
 	backdrop := White
 	if totalLuminance/totalOpacity > maxBackdropLuminance {
 		backdrop = 0
 	}
-	var padding, pixel [colorPlaneCount]float64
+	var padding [colorPlaneCount]float64
 	for plane := LuminancePlane; plane < reduced.PlaneCount; plane++ {
 		padding[plane] = ComputeMedian(reduced.ListBorder(reduced.FindBounds(), plane, backdrop))
 	}
 	photo := make([]uint8, 0, len(reduced.Cells)*(reduced.PlaneCount-LuminancePlane))
-	for _, value := range reduced.Cells {
-		for plane := LuminancePlane; plane < reduced.PlaneCount; plane++ {
-			pixel[plane] = value.Coverage*value.FlattenAlpha(plane, backdrop) + (1-value.Coverage)*padding[plane]
-		}
+	for index := range reduced.Cells {
+		value := &reduced.Cells[index]
+		behind, paddedShare := (value.Coverage-value.Planes[OpacityPlane]*(1/White))*backdrop, 1-value.Coverage
+		luminance := value.Planes[LuminancePlane] + behind + paddedShare*padding[LuminancePlane]
 		if reduced.PlaneCount == grayPlaneCount {
-			photo = append(photo, RoundToByte(pixel[LuminancePlane]))
+			photo = append(photo, RoundToByte(luminance))
 			continue
 		}
-		photo = append(photo, RoundToByte(pixel[redPlane]), RoundToByte(computeGreen(pixel)), RoundToByte(pixel[bluePlane]))
+		red, blue := value.Planes[redPlane]+behind+paddedShare*padding[redPlane], value.Planes[bluePlane]+behind+paddedShare*padding[bluePlane]
+		photo = append(photo, RoundToByte(red), RoundToByte(computeGreen(luminance, red, blue)), RoundToByte(blue))
 	}
 	return photo, nil
 }
 
-func computeGreen(pixel [colorPlaneCount]float64) float64 {
-	return (pixel[LuminancePlane]*(1<<16) - pixel[redPlane]*dataset.RedWeight - pixel[bluePlane]*dataset.BlueWeight) / dataset.GreenWeight
+func computeGreen(luminance, red, blue float64) float64 {
+	return (luminance*(1<<16) - red*dataset.RedWeight - blue*dataset.BlueWeight) * (1.0 / dataset.GreenWeight)
 }
 
 // ComputeMedian sorts values, which must not be empty.

@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/image/webp"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/sketchmix/sketchmix/internal/common/slicepool"
 )
 
 // Limits on one image file. They are checked before any pixel is decoded.
@@ -185,11 +187,31 @@ func (f *format) reduceFile(file *io.SectionReader, target Reduction) (reduced *
 	err = f.runDecoder(func() error {
 		decoded, err := f.decode(file)
 		if err == nil {
-			reduced, err = ReduceImage(decoded, f.readOrientation(file), target)
+			if reduced, err = ReduceImage(decoded, f.readOrientation(file), target); !f.isWebAssembly() {
+				releaseSamples(decoded)
+			}
 		}
 		return err
 	})
 	return reduced, err
+}
+
+// samplePool holds the buffers of the JPEG and PNG decoders' results.
+var samplePool slicepool.Pool[uint8]
+
+// releaseSamples lets a later file reuse the first or only buffer of decoded.
+func releaseSamples(decoded rowSource) {
+	switch typed := decoded.(type) {
+	case *plainPNG:
+		samplePool.PutSlice(typed.rows)
+	case StandardImage:
+		switch standard := typed.Image.(type) {
+		case *image.Gray:
+			samplePool.PutSlice(standard.Pix)
+		case *image.YCbCr:
+			samplePool.PutSlice(standard.Y)
+		}
+	}
 }
 
 func detectFormat(file *io.SectionReader) (*format, error) {

@@ -215,10 +215,13 @@ func decodeSequentialJPEG(content []byte) image.Image {
 	}
 	columnCount := divideRoundingUp(frame.width, blockSide*components[0].unitWidth)
 	unitCount := columnCount * divideRoundingUp(frame.height, blockSide*components[0].unitHeight)
+	// The chroma has one block per unit. The luma's capacity includes it, for releaseSamples.
+	samples := samplePool.GetSlice(unitCount * (components[0].unitWidth*components[0].unitHeight + len(components) - 1) * blockLength)
 	for index := range components {
 		component := &components[index]
 		component.stride = columnCount * blockSide * component.unitWidth
-		component.plane = make([]uint8, unitCount*component.unitWidth*component.unitHeight*blockLength)
+		length := unitCount * component.unitWidth * component.unitHeight * blockLength
+		component.plane, samples = samples[:length], samples[length:]
 	}
 	scan, interval := &sequentialScan{}, frame.restartInterval
 	if interval == 0 {

@@ -50,8 +50,9 @@ func DecodeLayer(ctx context.Context, content []byte, size int) (*image.NRGBA, e
 				}
 			}
 			scale := White / (sum.Planes[OpacityPlane] + minCoverage)
+			green := computeGreen(sum.Planes[LuminancePlane], sum.Planes[redPlane], sum.Planes[bluePlane])
 			layer.SetNRGBA(x, y, color.NRGBA{
-				RoundToByte(scale * sum.Planes[redPlane]), RoundToByte(scale * computeGreen(sum.Planes)), RoundToByte(scale * sum.Planes[bluePlane]),
+				RoundToByte(scale * sum.Planes[redPlane]), RoundToByte(scale * green), RoundToByte(scale * sum.Planes[bluePlane]),
 				RoundToByte(sum.Planes[OpacityPlane] / (sum.Coverage + minCoverage)),
 			})
 		}

@@ -79,7 +79,8 @@ func decodePlainPNG(content []byte) rowSource {
 		return nil
 	}
 	stride := p.getStride()
-	p.rows = make([]uint8, (p.height+1)*stride)
+	p.rows = samplePool.GetSlice((p.height + 1) * stride)
+	clear(p.rows[:stride])
 	for y := range p.height {
 		row := p.rows[(y+1)*stride:][:stride]
 		if _, err := io.ReadFull(samples, row); err != nil || !reverseFilter(row[0], row[1:], p.getRow(y-1), p.channelCount) {

@@ -5,6 +5,8 @@ import (
 	"image"
 	"math"
 	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/common/slicepool"
 )
 
 const (
@@ -46,6 +48,14 @@ type ReducedImage struct {
 	PixelDigest   PixelDigest
 }
 
+var cellPool slicepool.Pool[cell]
+
+// ReleaseCells lets a later reduction reuse Cells, to which the caller must keep no reference.
+func (r *ReducedImage) ReleaseCells() {
+	cellPool.PutSlice(r.Cells)
+	r.Cells = nil
+}
+
 // ReduceImage averages source by exact area and applies orientation. Two images of one aspect ratio stay aligned at any resolutions.
 func ReduceImage(source rowSource, orientation int, target Reduction) (*ReducedImage, error) {
 	storedSize := image.Pt(source.getDimensions())
@@ -64,7 +74,7 @@ func ReduceImage(source rowSource, orientation int, target Reduction) (*ReducedI
 	if target.IsColor {
 		planeCount = colorPlaneCount
 	}
-	reduced := &ReducedImage{Size: size, PlaneCount: planeCount, Cells: make([]cell, size*size), Width: width, Height: height}
+	reduced := &ReducedImage{Size: size, PlaneCount: planeCount, Cells: cellPool.GetZeroedSlice(size * size), Width: width, Height: height}
 	cellPixels := float64(max(width, height)) / float64(size)
 	spans, rowEdges := listSpans(computeCellEdges(width, size, cellPixels), width), computeCellEdges(height, size, cellPixels)
 	reader, integrals, readRowCount := newBandReader(source, area, planeCount, target), make([]cell, size), 0
@@ -114,7 +124,11 @@ func (r *ReducedImage) FindBounds() image.Rectangle {
 
 // ListValues returns a plane of the cells in area, with backdrop behind transparent pixels.
 func (r *ReducedImage) ListValues(area image.Rectangle, plane int, backdrop float64) []float64 {
-	values := make([]float64, 0, area.Dx()*area.Dy())
+	return r.AppendValues(make([]float64, 0, area.Dx()*area.Dy()), area, plane, backdrop)
+}
+
+// AppendValues appends the result of ListValues to values.
+func (r *ReducedImage) AppendValues(values []float64, area image.Rectangle, plane int, backdrop float64) []float64 {
 	for y := area.Min.Y; y < area.Max.Y; y++ {
 		for x := area.Min.X; x < area.Max.X; x++ {
 			values = append(values, r.Cells[y*r.Size+x].FlattenAlpha(plane, backdrop))
@@ -148,7 +162,8 @@ func computeCellEdges(length, size int, cellPixels float64) []float64 {
 
 // span is the part of a row that one column of cells covers: from firstShare into the pixel first, to lastShare into last.
 type span struct {
-	column, first, last           int
+	// end follows the last pixel that the span touches.
+	column, first, last, end      int
 	firstShare, lastShare, length float64
 }
 
@@ -157,7 +172,7 @@ func listSpans(edges []float64, width int) (spans []span) {
 	for column, right := range edges[1:] {
 		if left := edges[column]; left < right {
 			first, last := int(left), min(int(right), width-1)
-			spans = append(spans, span{column, first, last, left - float64(first), right - float64(last), right - left})
+			spans = append(spans, span{column, first, last, last + int(math.Ceil(right-float64(last))), left - float64(first), right - float64(last), right - left})
 		}
 	}
 	return spans
@@ -166,26 +181,29 @@ func listSpans(edges []float64, width int) (spans []span) {
 // integrateBand sets each span's entry of integrals to the integrals of the step functions that the rowCount rows of source define.
 func integrateBand(integrals []cell, source *band, rowCount int, spans []span) {
 	const scale = White / math.MaxUint16
+	for plane, row := range source.sums {
+		for index := 0; index < len(spans) && row != nil; index++ {
+			s := &spans[index]
+			var sum int64
+			for _, value := range row[s.first:s.last] {
+				sum += int64(value)
+			}
+			integrals[s.column].Planes[plane] = scale * (float64(sum) - s.firstShare*float64(row[s.first]) + s.lastShare*float64(row[s.last]))
+		}
+	}
+	isOpaque, repeatsLuminance := source.sums[OpacityPlane] == nil, len(source.sums) == colorPlaneCount && source.sums[redPlane] == nil
 	for index := range spans {
 		s := &spans[index]
 		integral := &integrals[s.column]
-		integral.Coverage = s.length * float64(rowCount)
-		for plane, row := range source.sums {
-			if row != nil {
-				var sum int64
-				for _, value := range row[s.first:s.last] {
-					sum += int64(value)
-				}
-				integral.Planes[plane] = scale * (float64(sum) - s.firstShare*float64(row[s.first]) + s.lastShare*float64(row[s.last]))
-			} else if plane == OpacityPlane {
-				integral.Planes[plane] = White * integral.Coverage
-			} else {
-				integral.Planes[plane] = integral.Planes[LuminancePlane]
-			}
+		if integral.Coverage = s.length * float64(rowCount); isOpaque {
+			integral.Planes[OpacityPlane] = White * integral.Coverage
+		}
+		if repeatsLuminance {
+			integral.Planes[redPlane], integral.Planes[bluePlane] = integral.Planes[LuminancePlane], integral.Planes[LuminancePlane]
 		}
 		if source.maxDarknesses != nil {
 			var maxDarkness uint16
-			for _, darkness := range source.maxDarknesses[s.first : s.last+int(math.Ceil(s.lastShare))] {
+			for _, darkness := range source.maxDarknesses[s.first:s.end] {
 				maxDarkness = max(maxDarkness, darkness)
 			}
 			integral.MaxDarkness = scale * float64(maxDarkness)

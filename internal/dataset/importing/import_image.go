@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"strings"
 
+	"github.com/sketchmix/sketchmix/internal/common/slicepool"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/cleanup"
 	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
@@ -112,6 +113,7 @@ func (r Request) convertContent(ctx context.Context, content *io.SectionReader) 
 	} else if err != nil {
 		return imageResult{Failure: err.Error(), IsUndecodable: true}, nil
 	}
+	defer reduced.ReleaseCells()
 	result = imageResult{PixelDigest: reduced.PixelDigest, Width: reduced.Width, Height: reduced.Height}
 	if r.IsSketch {
 		result.Pixels, err = cleanup.ConvertToSketch(reduced, r.Size)
@@ -159,10 +161,13 @@ type Image struct {
 	Width, Height int
 }
 
+var hashBuffers slicepool.Pool[byte]
+
 // HashContent returns Image.digest.
 func HashContent(content *io.SectionReader, part decoding.Part) (uint64, error) {
-	const maxBufferBytes = 32 << 10
-	digest, buffer := sha256.New(), make([]byte, min(content.Size()+1, maxBufferBytes))
+	const maxBufferBytes = 128 << 10
+	digest, buffer := sha256.New(), hashBuffers.GetSlice(int(min(content.Size()+1, maxBufferBytes)))
+	defer hashBuffers.PutSlice(buffer)
 	_, err := io.CopyBuffer(digest, io.NewSectionReader(content, 0, content.Size()), buffer)
 	return binary.LittleEndian.Uint64(digest.Sum(nil)) + uint64(part), err
 }

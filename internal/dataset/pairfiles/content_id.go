@@ -169,7 +169,9 @@ func (f imageFile) computeContentDigest(directory string) (uint64, error) {
 		return 0, err
 	}
 	defer func() { _ = file.Close() }()
-	sample := make([]byte, min(f.status.sizeBytes, contentSampleBytes))
+	sampleBytes := int(min(f.status.sizeBytes, contentSampleBytes))
+	sample := fileBuffers.GetSlice(sampleBytes + binary.Size(f.status.sizeBytes))[:sampleBytes]
+	defer fileBuffers.PutSlice(sample)
 	if _, err := file.ReadAt(sample, (f.status.sizeBytes-int64(len(sample)))/2); errors.Is(err, io.EOF) {
 		return 0, importing.ErrFileChanged
 	} else if err != nil {

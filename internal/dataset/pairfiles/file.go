@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/sketchmix/sketchmix/internal/common/slicepool"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
 	"github.com/sketchmix/sketchmix/internal/dataset/importing"
@@ -43,7 +44,9 @@ func (f imageFile) computeVersionKey() importing.VersionKey {
 	return importing.VersionKey(digest[:])
 }
 
-// readContent passes the file's content to use.
+var fileBuffers slicepool.Pool[byte]
+
+// readContent passes the file's content to use, which must not keep it.
 func (f imageFile) readContent(directory string, use func(content *io.SectionReader) error) error {
 	// A file up to this size is read with one system call. A larger one is streamed.
 	const maxBufferedBytes = 1 << 20
@@ -55,7 +58,10 @@ func (f imageFile) readContent(directory string, use func(content *io.SectionRea
 	source := &importing.ErrorRecordingReader{Source: file}
 	content := io.NewSectionReader(source, 0, f.status.sizeBytes)
 	if content.Size() <= maxBufferedBytes {
-		content = decoding.OpenBytes(decoding.ReadBytes(content, 0, int(content.Size())))
+		buffer := fileBuffers.GetSlice(int(content.Size()))
+		defer fileBuffers.PutSlice(buffer)
+		count, _ := content.ReadAt(buffer, 0) // source records the error.
+		content = decoding.OpenBytes(buffer[:count])
 	}
 	if err = use(content); errors.Is(source.Err, io.EOF) {
 		return importing.ErrFileChanged
