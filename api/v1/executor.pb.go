@@ -706,7 +706,9 @@ type RenewLeaseResponse struct {
 	// The result is no longer needed. The executor stops, and keeps renewing until it has called CompleteTask.
 	IsCancelled bool `protobuf:"varint,1,opt,name=is_cancelled,json=isCancelled,proto3" json:"is_cancelled,omitempty"`
 	// The lease has been completed or lost.
-	HasEnded      bool `protobuf:"varint,2,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	HasEnded bool `protobuf:"varint,2,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// A mix waits for this one-time training, so a worker keeps further slots free for it.
+	IsAwaited     bool `protobuf:"varint,3,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +753,13 @@ func (x *RenewLeaseResponse) GetIsCancelled() bool {
 func (x *RenewLeaseResponse) GetHasEnded() bool {
 	if x != nil {
 		return x.HasEnded
+	}
+	return false
+}
+
+func (x *RenewLeaseResponse) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
 	}
 	return false
 }
@@ -1671,10 +1680,12 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\rchannel_count\x18\x06 \x01(\rR\fchannelCount\"i\n" +
 	"\x11RenewLeaseRequest\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\tR\aleaseId\x129\n" +
-	"\bprogress\x18\x02 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\bprogress\"T\n" +
+	"\bprogress\x18\x02 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\bprogress\"s\n" +
 	"\x12RenewLeaseResponse\x12!\n" +
 	"\fis_cancelled\x18\x01 \x01(\bR\visCancelled\x12\x1b\n" +
-	"\thas_ended\x18\x02 \x01(\bR\bhasEnded\"\xd5\x02\n" +
+	"\thas_ended\x18\x02 \x01(\bR\bhasEnded\x12\x1d\n" +
+	"\n" +
+	"is_awaited\x18\x03 \x01(\bR\tisAwaited\"\xd5\x02\n" +
 	"\x13CompleteTaskRequest\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\tR\aleaseId\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1f\n" +

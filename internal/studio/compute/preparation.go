@@ -156,7 +156,7 @@ func (r *preparationRun) pretrainOnWorker(
 		parts, prepared.InputBytes = append(parts, bytes.NewReader(part)), prepared.GetInputBytes()+uint64(len(part))
 	}
 	report, err := r.leasePreparation(ctx, r.job, io.MultiReader(parts...), func() { r.endTransfer(false) }, lease.Task{
-		Lease: &apiv1.Lease{Preparation: prepared}, ProgressTimeout: pretrainProgressTimeout, ReserveResult: r.beginTransfer,
+		Lease: &apiv1.Lease{Preparation: prepared}, ProgressTimeout: pretrainProgressTimeout, ReserveResult: r.beginTransfer, IsAwaited: r.job.IsAwaited,
 		ReportProgress: func(progress *apiv1.GeneratorResult) {
 			reportProgress(&apiv1.PretrainProgress{CompletedFraction: progress.GetCompletedFraction(), Checkpoint: progress.GetCheckpoint()})
 		},

@@ -131,7 +131,7 @@ func (b *Broker) RenewLease(ctx context.Context, holder Holder, request *apiv1.R
 		held.isCancellationSent.Store(true)
 	case <-time.After(HeartbeatInterval):
 	}
-	return &apiv1.RenewLeaseResponse{IsCancelled: held.ctx.Err() != nil}
+	return &apiv1.RenewLeaseResponse{IsCancelled: held.ctx.Err() != nil, IsAwaited: held.task.IsAwaited != nil && held.task.IsAwaited()}
 }
 
 // CompleteLease ends a lease. It returns the error of Task.CheckReport, which fails the task.

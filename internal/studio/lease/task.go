@@ -43,6 +43,8 @@ type Task struct {
 	// CheckWait, if not nil, is called before the wait for an executor and at each HeartbeatInterval of it. No executor
 	// can take the task during a call. RunTask returns its error.
 	CheckWait func() error
+	// IsAwaited, if not nil, gives RenewLeaseResponse.is_awaited.
+	IsAwaited func() bool
 	// ReportProgress, if not nil, receives the executor's progress reports.
 	ReportProgress func(*apiv1.GeneratorResult)
 	// CheckReport, if not nil, validates a successful report while its executor can still be notified. It may change it.

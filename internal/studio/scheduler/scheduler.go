@@ -279,20 +279,25 @@ func (s *Scheduler) EstimateCompute(job *Job) time.Duration { return s.estimates
 // buildStartPredicate returns whether a job may take a free slot of a pool's class.
 func (s *Scheduler) buildStartPredicate(pool string, class SlotClass) func(*Job) bool {
 	var largeDeltas []*Job
-	trainingCount := 0
+	trainingCount, preemptibleCount := 0, 0
 	for _, job := range s.jobs {
 		// The limit of large deltas grows with a pool's slots, so a shared count would let a larger pool starve a smaller one.
 		if job.stage >= stageComputing && job.isLarge() && job.Pool == pool {
 			largeDeltas = append(largeDeltas, job)
 		} else if job.stage == stageComputing && job.isOneTimeTraining() && job.slotClass == s.trainingClass {
-			trainingCount++
+			if trainingCount++; job.slotClass == SlotLocal && !job.isAwaited() {
+				preemptibleCount++
+			}
 		}
 	}
 	// A one-time training cannot move to another machine, so it waits for a shorter job to leave the better class.
-	admitsTraining := class == s.trainingClass || trainingCount >= s.slotCounts[pool][s.trainingClass]
+	// One for which a mix waits preempts the agent's other trainings instead.
+	admitsTraining := func(job *Job) bool {
+		return class == s.trainingClass || (trainingCount >= s.slotCounts[pool][s.trainingClass] && (preemptibleCount == 0 || !job.isAwaited()))
+	}
 	return func(job *Job) bool {
 		return job.stage == stageComputeQueued && job.Pool == pool && class >= job.minSlotClass && !s.isJobSuspended(job) &&
-			(admitsTraining || !job.isOneTimeTraining() || job.minSlotClass == SlotLocal) &&
+			(!job.isOneTimeTraining() || job.minSlotClass == SlotLocal || admitsTraining(job)) &&
 			(!job.isLarge() || s.admitsLargeDelta(job, largeDeltas))
 	}
 }

@@ -52,6 +52,8 @@ type activity struct {
 	// isRunOnNewInput is set during a run that has started with hasNewInput. failureScanNumber is that of the first scan after the latest input has failed.
 	isRunOnNewInput   bool
 	failureScanNumber uint64
+	// hasIgnoredFailure is set if the latest run has failed on files that had changed since it was queued.
+	hasIgnoredFailure bool
 	// meter and isAwaited are common to all views. isAwaited is set while a mix waits for the work.
 	meter     *progressMeter
 	isAwaited *atomic.Bool
@@ -99,8 +101,9 @@ func (s *state) startActivity(
 			isCancelled := ctx.Err() != nil
 			target := finish(next, !isCancelled && err == nil)
 			isFirstFailure := target.problem == "" || target.isRunOnNewInput
+			target.hasIgnoredFailure = err != nil && target.hasNewInput && !target.hasIgnoredFailure
 			switch target.cancel, target.isRunOnNewInput = nil, false; {
-			case isCancelled:
+			case isCancelled, target.hasIgnoredFailure:
 			case err != nil:
 				if target.problem != err.Error() {
 					s.config.Logger.Error("background work failed and will be retried", "stage", stage, "error", err)

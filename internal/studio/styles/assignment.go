@@ -117,6 +117,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, listing: listing,
 		assignments: map[string]assignment{}, unreadablePaths: listing.UnreadablePaths, isPartial: found.isPartial,
 	}
+	s.storeImportedSums()
 	listDecodedContent := sync.OnceValue(s.config.Decisions.GetPolicy().Membership.ListDecodedContent)
 	for index, style := range identified {
 		var admissionErr error
@@ -129,7 +130,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		report := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, admissionErr}
 		report.reportEvents(true, s.config.ReportEvent)
 		assigned := s.applyVerdicts(style, report, decision, listDecodedContent)
-		assigned.outdatedRevision = s.findOutdatedRevision(style, assigned.expectedIDs, listing.UnreadablePaths)
+		assigned.outdatedRevision = s.findOutdatedRevision(style, report.verdicts, assigned.expectedIDs, listing.UnreadablePaths)
 		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style, assigned
 		snapshot.reports = append(snapshot.reports, report)
 	}

@@ -149,7 +149,7 @@ func (i importer) startImport(target *style, unreadablePaths map[string]pairfile
 				i.config.Logger.Error("training is paused", "style", target.name, "reason", problem)
 			}
 		}
-		imported.proposedPairCount, target.revision = source.countProposedPairs(), imported
+		target.revision = imported
 		target.setHistory(extended)
 		target.verifyRevision()
 	})

@@ -116,7 +116,6 @@ func (s *scanner) runScanLoop(ctx context.Context) {
 			next.applyScan(snapshot, fingerprints, err)
 			next.finishedScanCount = scanNumber
 		})
-		s.storeImportedSums()
 		if hasExpired := s.getView().updateEmptyTimes(emptyTimes); mustPurge || (isTrusted && hasExpired) {
 			if err := s.removeDeletedData(emptyTimes); err != nil {
 				s.config.Logger.Warn("cannot remove the cached images of deleted pairs", "error", err)

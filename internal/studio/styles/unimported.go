@@ -8,24 +8,28 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
 )
 
 // HasUnimportedPairs reports whether pairs were added to the style, edited or deleted, and await their import, as outside the active hours.
 func (c catalog) HasUnimportedPairs(styleName string) bool {
 	target := c.getView().findStyle(styleName)
-	isOutdated := target.outdatedRevision != 0 && target.outdatedRevision == target.history.getLatestChange().Revision
-	return target.isImportPending() && (isOutdated || (target.isImported() && target.countProposedPairs() != target.revision.proposedPairCount))
+	return target.isImportPending() && target.outdatedRevision != 0 && target.outdatedRevision == target.history.getLatestChange().Revision
 }
 
 // findOutdatedRevision returns assignment.outdatedRevision.
-func (s *scanner) findOutdatedRevision(scanned pairfiles.IdentifiedStyle, expectedIDs []uint64, unreadablePaths map[string]pairfiles.Problem) uint64 {
+func (s *scanner) findOutdatedRevision(
+	scanned pairfiles.IdentifiedStyle, verdicts []membership.Verdict, expectedIDs []uint64, unreadablePaths map[string]pairfiles.Problem,
+) uint64 {
 	target := s.getView().findStyle(scanned.Name)
 	if target.historyPairCount == 0 {
 		return 0
 	}
 	missingPairs := maps.Clone(target.pairIndex.latestPairs)
 	for index := range scanned.Pairs {
-		delete(missingPairs, scanned.Pairs[index].EntryID)
+		if verdicts[index].Outcome != membership.Held {
+			delete(missingPairs, scanned.Pairs[index].EntryID)
+		}
 	}
 	s.trackingMutex.Lock()
 	importedSum := s.history.ImportedSums[scanned.Name]
@@ -39,7 +43,7 @@ func (s *scanner) findOutdatedRevision(scanned pairfiles.IdentifiedStyle, expect
 	return target.history.getLatestChange().Revision
 }
 
-// storeImportedSums follows each scan, and precedes the agent's exit.
+// storeImportedSums precedes findOutdatedRevision and the agent's exit.
 func (s *scanner) storeImportedSums() {
 	s.updateHistory(func(next *directoryHistory) {
 		for name, target := range s.getView().styles {

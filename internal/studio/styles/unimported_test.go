@@ -1,11 +1,14 @@
 package styles
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
 func TestOnlyAChangeOfTheRevisionIsReportedBeforeItsImport(t *testing.T) {
@@ -16,6 +19,10 @@ func TestOnlyAChangeOfTheRevisionIsReportedBeforeItsImport(t *testing.T) {
 	}{
 		"edit": {func(f *fixture) {
 			require.NoError(f.t, f.overwriteSketch(filepath.Join(f.directory, "sketches/000003.png")))
+		}, true},
+		"addition": {func(f *fixture) {
+			f.writeDirectory(".", "new", "added")
+			f.advanceToNextScan()
 		}, true},
 		"addition before a restart": {func(f *fixture) {
 			f.stopLibrary()
@@ -46,4 +53,43 @@ func TestOnlyAChangeOfTheRevisionIsReportedBeforeItsImport(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDeletedSparePairOutdatesNoMix(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.samplePairCount = dataset.MinPairCount
+		f.restartLibrary()
+		f.setPaused(true)
+		isRead := map[string]bool{}
+		for _, entry := range f.state.getView().findRevision("").index.Entries {
+			isRead[entry.Path] = true
+		}
+		for index := range pairCount {
+			if photoPath := fmt.Sprintf("photos/%06d.png", index); !isRead[photoPath] {
+				f.removeFiles(photoPath)
+			}
+		}
+		f.advanceToNextScan()
+		require.False(t, f.HasUnimportedPairs(""))
+		f.setPaused(false)
+		f.advanceToNextScan()
+		require.Len(t, f.listTasks(), 1)
+	})
+}
+
+func TestDeletionBeforeAQueuedImportIsNoProblem(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		f.setPaused(true)
+		for _, photoPath := range []string{"photos/000001.png", "photos/000002.png"} {
+			f.removeFiles(photoPath)
+			f.advanceToNextScan()
+		}
+		f.setPaused(false)
+		f.advanceToNextScan()
+		require.NotNil(t, f.FindBase(smallModel, ""))
+		require.NotContains(t, f.logOutput.String(), "background work failed")
+	})
 }

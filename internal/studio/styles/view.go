@@ -117,8 +117,6 @@ type revision struct {
 	// entriesByID has one of the copies of each pair.
 	entriesByID map[uint64]pairfiles.Entry
 	importTime  time.Time
-	// proposedPairCount is countProposedPairs at the import.
-	proposedPairCount int
 	// isComplete is set if the sample had every pair of the style.
 	isComplete bool
 	// isProvisional marks the history's latest revision, whose files have only been hashed. It serves the stored bases until the import.

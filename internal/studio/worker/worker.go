@@ -56,6 +56,8 @@ type worker struct {
 	slots     *executor.Slots
 	// isFailing suppresses repeated warnings while the agent is unreachable.
 	isFailing atomic.Bool
+	// awaitedTrainingCount is the number of running one-time trainings for which a mix waits.
+	awaitedTrainingCount atomic.Int32
 }
 
 // Run trains until ctx ends, and then returns nil, or until the agent refuses the worker. It reconnects by itself.
@@ -81,14 +83,14 @@ func Run(ctx context.Context, config Config) error {
 	}
 	w.slots = executor.NewSlots(config.SlotCount, runOnThread)
 	for index := range config.SlotCount {
-		group.Go(func() error { return w.runSlot(ctx, index < config.TrainingCount) })
+		group.Go(func() error { return w.runSlot(ctx, index) })
 	}
 	return group.Wait()
 }
 
-func (w *worker) runSlot(ctx context.Context, takesPretraining bool) error {
+func (w *worker) runSlot(ctx context.Context, index int) error {
 	for {
-		err := w.runNextTask(ctx, takesPretraining)
+		err := w.runNextTask(ctx, index)
 		agentErr, _ := errors.AsType[*connect.Error](err)
 		switch {
 		case ctx.Err() != nil:
@@ -106,12 +108,19 @@ func (w *worker) runSlot(ctx context.Context, takesPretraining bool) error {
 	}
 }
 
-func (w *worker) runNextTask(ctx context.Context, takesPretraining bool) error {
-	if !w.config.ActiveHours.Contains(time.Now()) {
+// isSlotReserved reports whether an awaited training needs the slot as a helper. Any task would take it back, and a new studio has
+// thousands of files to fingerprint.
+func (w *worker) isSlotReserved(index int) bool {
+	helperIndex := index - w.config.TrainingCount
+	return helperIndex >= 0 && helperIndex < int(w.awaitedTrainingCount.Load())*(training.MaxTeamSize-1)
+}
+
+func (w *worker) runNextTask(ctx context.Context, slotIndex int) error {
+	if !w.config.ActiveHours.Contains(time.Now()) || w.isSlotReserved(slotIndex) {
 		return clock.Sleep(ctx, retryInterval)
 	}
 	request := w.data.buildRequest()
-	request.TakesPretraining = takesPretraining
+	request.TakesPretraining = slotIndex < w.config.TrainingCount
 	response, err := w.agent.AcquireTask(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
@@ -134,11 +143,17 @@ func (w *worker) runTask(ctx context.Context, granted *apiv1.Lease) error {
 	var progress atomic.Pointer[apiv1.GeneratorResult]
 	go func() {
 		defer cancelTask()
-		for {
+		for isAwaited := false; ; {
 			request := &apiv1.RenewLeaseRequest{LeaseId: granted.GetId(), Progress: progress.Swap(nil)}
 			response, err := w.agent.RenewLease(leaseCtx, connect.NewRequest(request))
+			if isAwaited {
+				w.awaitedTrainingCount.Add(-1)
+			}
 			if err != nil || response.Msg.GetHasEnded() {
 				return
+			}
+			if isAwaited = response.Msg.GetIsAwaited(); isAwaited {
+				w.awaitedTrainingCount.Add(1)
 			}
 			if response.Msg.GetIsCancelled() {
 				cancelTask()
