@@ -40,6 +40,7 @@ func compareSlots(first, second slot) int {
 // styleLibrary is the part of styles.Library that a plan reads. No method waits.
 type styleLibrary interface {
 	GetRevision(style string) uint64
+	IsUnusable(style string) bool
 	ClassifySources(style string, sources []*apiv1.PairSource) (isValid, isInvalid bool)
 	IsDiscarded(modelName string, sources []*apiv1.PairSource) bool
 }
@@ -108,8 +109,9 @@ type plan struct {
 	// firstKeys holds the keys to pin, by studio.
 	firstKeys map[string][]byte
 	tasks     []task
-	// missingBases holds the standing slots whose one-time training must run.
-	missingBases []slot
+	// missingBases holds the standing slots whose one-time training must run. It equals awaitedBases unless that is empty,
+	// so that no other style shares their precedence. A mix waits for each of those, also while its style awaits an import.
+	missingBases, awaitedBases []slot
 	// currentSlots holds the slots that lack nothing.
 	currentSlots map[slot]bool
 }
@@ -138,6 +140,9 @@ func buildPlan(in inputs) plan {
 		if needs := needsBySlot[target]; !in.isDeferred[target] && (target.Mix == 0 || !result.addGrant(in, target, needs[0])) {
 			result.addSlot(in, target, needs)
 		}
+	}
+	if len(result.awaitedBases) > 0 {
+		result.missingBases = result.awaitedBases
 	}
 	slices.SortStableFunc(result.tasks, func(first, second task) int { return cmp.Compare(first.getRank(), second.getRank()) })
 	return result
@@ -214,7 +219,11 @@ func (p *plan) addSlot(in inputs, target slot, needs []*apiv1.MixSpec) {
 	}
 	// Another training of the same revision, such as a successor's, needs no new deposit unless the deposit's training is discarded.
 	hasRevision := next.content.Sources != nil && next.deposit.GetStyleRevision() == in.styles.GetRevision(target.Style) && !in.isDiscarded(next.deposit)
-	if base.sources == nil && !hasRevision && in.styles.GetRevision(target.Style) != 0 {
+	switch {
+	case base.sources != nil || hasRevision:
+	case len(needs) > 0 && !in.styles.IsUnusable(target.Style):
+		p.awaitedBases = append(p.awaitedBases, target.getStandingSlot())
+	case in.styles.GetRevision(target.Style) != 0:
 		p.missingBases = append(p.missingBases, target.getStandingSlot())
 	}
 	// The old deposit's keys come first, because a requester without one would wait for the upload.

@@ -20,6 +20,7 @@ var standing = slot{Model: "model"}
 type fakeStyles struct {
 	revision, invalidRevision uint64
 	isUnknown, ignoresParent  bool
+	isImporting               bool
 }
 
 func (f *fakeStyles) IsDiscarded(_ string, sources []*apiv1.PairSource) bool {
@@ -27,6 +28,8 @@ func (f *fakeStyles) IsDiscarded(_ string, sources []*apiv1.PairSource) bool {
 }
 
 func (f *fakeStyles) GetRevision(string) uint64 { return f.revision }
+
+func (f *fakeStyles) IsUnusable(string) bool { return f.revision == 0 && !f.isImporting }
 
 func (f *fakeStyles) ClassifySources(_ string, sources []*apiv1.PairSource) (isValid, isInvalid bool) {
 	isInvalid = slices.ContainsFunc(sources, func(source *apiv1.PairSource) bool { return source.GetRevision() == f.invalidRevision })

@@ -44,7 +44,9 @@ func TestSlotTakesNoTaskWhileAMixWaitsForTheWorkersTraining(t *testing.T) {
 		agent := &pollCountingAgent{}
 		data, err := newTrainerCache(agent, nil, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
-		runUntilCancelled := func(ctx context.Context, _ executor.Work) (time.Duration, error) { return 0, clock.Sleep(ctx, time.Hour) }
+		runUntilCancelled := func(ctx context.Context, _ executor.Work) (time.Duration, error) {
+			return 0, clock.Sleep(ctx, time.Hour)
+		}
 		w := &worker{config: Config{TrainingCount: 1}, dialer: &agentDialer{}, agent: agent, data: data, slots: executor.NewSlots(2, runUntilCancelled)}
 		trainingCtx, endTraining := context.WithCancel(t.Context())
 		defer endTraining()
