@@ -36,8 +36,9 @@ func requireMarks(t *testing.T, mask, photo, expected *image.NRGBA) {
 			if uint8(mark) == unmarked {
 				continue
 			}
-			require.Zero(t, share.Erode(1.5).MultiplyValues(actual[mark].SelectAbove(0.5).Invert()).ComputeMean(), "%s lacks mark %d", format, mark)
-			require.Zero(t, actual[mark].MultiplyValues(share.Dilate(3).Invert()).ComputeMean(), "%s has stray mark %d", format, mark)
+			touched, covered := share.SelectAbove(0.001), share.SelectAbove(0.999) // Erode and Dilate take masks.
+			require.Zero(t, touched.Erode(1.5).MultiplyValues(actual[mark].SelectAbove(0.5).Invert()).ComputeMean(), "%s lacks mark %d", format, mark)
+			require.Zero(t, actual[mark].MultiplyValues(covered.Dilate(3).Invert()).ComputeMean(), "%s has stray mark %d", format, mark)
 		}
 	}
 }

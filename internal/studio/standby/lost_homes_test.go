@@ -3,6 +3,7 @@ package standby
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -130,7 +131,8 @@ func TestOutdatedHomeOfThePreviousReleaseKeepsALaterStandby(t *testing.T) {
 				added.stop(false)
 				outdated.file.UnrecordedCounter = nil
 				earlier := s.getLease()
-				if isCopy { // A backup from between the removal and the addition.
+				if isCopy { // A backup from between the removal and the addition. It knows of no standby, so no lease protects later writes.
+					outdated.writes = maps.Clone(laptop.writes)
 					outdated.file.Lease, earlier = &apiv1.AgentLease{Counter: outdated.file.Lease.Counter + 1}, newRosterLease(laptop, added)
 				} else {
 					outdated.file.DirectoryID = outdated.directoryID
