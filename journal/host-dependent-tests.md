@@ -50,6 +50,26 @@ Random stalls reproduced few of the others, because their windows are short. So 
 | `TestOwnerApprovesAndVetoesMixes` and two others that count deltas | A slow mix adds a preview to the ledger | Failed after a stall of 10 s | They count rounds, and allow no entry of another mix |
 | Any test that stops a node | [The node blamed its disk for a pause](bugs/pause-reported-as-stalled-disk.md) | Failed after a stall of 10 s | In the product |
 
+## Stalls that the race detector caused
+
+CI then refused a submission with 30 failures in `lab/privacy`, `studio` and `studio/web`. Nodes and agents of one process received nothing from each other for over 2 s, again and again.
+I had blamed the host for the same picture, because the virtual machine reported stolen time. But it appeared both times in the same phase of `.ci/run`.
+
+Two of those packages on an otherwise nearly idle machine caused 1.6 million interrupts per second and 33 to 39% of system time, with `smp_call_function_many_cond` as the kernel's top function.
+The race detector maps the shadow memory of each allocation above 64 KiB anew, which interrupts every core that the process uses and holds its memory map meanwhile. Images and
+tensors are such allocations. And `-p 4` did not give a package 8 cores, as its comment said: each of the four ran 32 tests at once on 32 threads.
+
+| `lab/privacy` with the race detector, one run each under rising load | Wall time | User; system time | Page faults | Calls of `mmap` in the deposit tests |
+|---|---|---|---|---|
+| Default | 65 s | 252; 129 s | 4.1 million | 12,300 |
+| `clear_shadow_mmap_threshold` of 1 GiB | 38 s | 174; 43 s | 2.0 million | 2,500 |
+
+With that option and `GOMAXPROCS=8`, `studio` passed at nice 10 beside a load of 65, without one such silence, and its longest test took 31 s. That the stalls in CI had this
+cause is inferred: the old settings were not run again beside the new ones in a whole phase.
+
+That run of the other packages also showed that `TestOutdatedHomeOfThePreviousReleaseKeepsALaterStandby` failed in half of its runs. The simulated clock does not order
+goroutines, and its restored backup, which knows of no standby, sometimes lacked the last write. No lease can protect that write, so the backup now has it.
+
 ## Slow packages
 
 With the race detector, `studio/styles` took 12 to 19 minutes and `coordinator/state` about 8, mostly on one core. These runs had `GOMAXPROCS=6` beside a load of 40 to 100,
