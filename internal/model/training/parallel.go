@@ -9,6 +9,10 @@ import (
 	"time"
 )
 
+// MaxThreadCount is the number of slots that a worker gives one training. Beyond MaxTeamSize, they serve only its loops over pairs,
+// in which each thread needs 35 MB.
+const MaxThreadCount = 8
+
 // SlotLender waits for a further slot, and calls work in it with a context derived from ctx. It returns without that call once ctx ends
 // or cancelWait is closed. work calls isSlotNeeded often, and returns at its first true result.
 type SlotLender func(ctx context.Context, cancelWait <-chan struct{}, work func(ctx context.Context, isSlotNeeded func() bool))

@@ -8,7 +8,7 @@ import (
 
 const (
 	// MaxTeamSize is the number of threads beyond which a training step gets no faster.
-	MaxTeamSize = 3
+	MaxTeamSize = 4
 	// spinCount polls for about 100 µs, which is what it costs to wake a thread. A step's sections follow each other within that time.
 	spinCount = 100_000
 	// idleCheckInterval is how soon a helper returns a needed slot while no section runs.

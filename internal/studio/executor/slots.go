@@ -35,7 +35,7 @@ func (s *Slots) RunTask(ctx context.Context, hasHelpers bool, work Work) (time.D
 	defer s.changeIdleCount(1, func(int) bool { return true })
 	var helperCPUTime atomic.Int64
 	if hasHelpers {
-		helpers := make(chan struct{}, training.MaxTeamSize-1) // Each thread that draws needs 35 MB.
+		helpers := make(chan struct{}, training.MaxThreadCount-1)
 		ctx = training.WithSlotLender(ctx, func(ctx context.Context, cancelWait <-chan struct{}, work func(context.Context, func() bool)) {
 			select {
 			case helpers <- struct{}{}:

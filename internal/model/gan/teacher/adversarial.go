@@ -5,16 +5,13 @@ import (
 	"math/rand/v2"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model/gan/unet"
 	"github.com/sketchmix/sketchmix/internal/model/nn"
+	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
 const (
-	// A step trains on batchSize crops of cropSize pixels.
-	batchSize = 4
-	cropSize  = 64
-	// Muon's learning rates for the kernels, and Adam's for the tile.
-	generatorRate, criticRate, tileRate = 0.025, 0.025, 0.004
 	// toneSigma is the blur, in pixels at size 128, under which generated and real sketches are compared. With less,
 	// a hatch or stipple whose phase differs from the real one counts as an error, and turns gray.
 	toneSigma = 1.5
@@ -51,20 +48,20 @@ func newCritic() *critic {
 	return c
 }
 
-func (c *critic) startTraining(random *rand.Rand, optimizer *nn.Optimizer) {
+func (c *critic) startTraining(random *rand.Rand, optimizer *nn.Optimizer, rate float32) {
 	for _, layer := range c.layers {
 		nn.FillNormal(layer.Kernel.Values, 1, random)
-		optimizer.AddAdam(criticRate, layer.Bias)
-		optimizer.AddMuon(criticRate, layer.Kernel)
+		optimizer.AddAdam(rate, layer.Bias)
+		optimizer.AddMuon(rate, layer.Kernel)
 	}
 	for _, layer := range c.logits {
 		nn.FillNormal(layer.Kernel.Values, 0.1, random)
-		optimizer.AddAdam(criticRate, layer.Bias, layer.Kernel)
+		optimizer.AddAdam(rate, layer.Bias, layer.Kernel)
 	}
 }
 
-// addLoss adds weight times the least-squares loss of classifying sketches as label: 1 is real and 0 is generated.
-func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float32, random *rand.Rand) {
+// addLoss adds weight times the least-squares loss of classifying the first fakeCount of sketches as generated, and the others as real.
+func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, fakeCount int, weight float32, random *rand.Rand) {
 	const inputGain = 3 // Ink has an RMS near 1/3.
 	// Without a random shift, the strides of the critic leave a checkerboard in the generator's lines.
 	const maxShift = 4
@@ -75,47 +72,58 @@ func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float
 	addNoise(noise.Values, instanceNoise, random)
 	hidden := tape.Combine(sketches, inputGain, noise, inputGain)
 	for index, layer := range c.layers {
-		if hidden = tape.ApplyLeakyReLUInPlace(tape.ApplyLayer(hidden, layer, 2), unet.Slope); index > 0 {
-			tape.AddSquaredError(tape.ApplyAffine(tape.ApplyLayer(hidden, c.logits[index-1], 1), 1, 0.5-label), nil, weight/2)
+		if hidden = tape.ApplyActivatedLayer(hidden, layer, 2, unet.Slope); index > 0 {
+			logits := tape.ApplyLayer(hidden, c.logits[index-1], 1)
+			labels, fakeLength := tape.NewInput(logits.Shape), fakeCount*logits.Height*logits.Width
+			for pixel := range labels.Values {
+				labels.Values[pixel] = plane.ConvertBool(pixel >= fakeLength) - 0.5
+			}
+			tape.AddSquaredError(logits, labels, weight/2)
 		}
 	}
 }
 
 func convertInk(destination []float32, inks []uint8) {
-	for index, ink := range inks {
-		destination[index] = float32(ink) * (1.0 / 255)
-	}
+	kernel.ConvertBytes(destination, inks, 1.0/255, 0)
 }
 
-// addToneLosses adds the generator's losses, other than the critic's, to the gradients of b.fakes.
-func (r *run) addToneLosses(b batch) {
-	tape, fakes, targets := &r.tape, b.fakes, b.targets
-	interior := r.selectInterior(b.photos)
-	residuals := r.removeWaves(tape.Combine(fakes, 1, r.compensateTargets(targets, fakes, interior), -1))
-	residuals = r.maskRareResiduals(residuals, b)
-	r.amplifyMeanErrors(residuals, b.positions, fakes, interior)
-	residuals = r.widenToneLoss(residuals, interior)
-	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
-	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)
-	if len(r.warps) > 0 {
-		r.addEdgeReward(b.photos, fakes, targets, interior)
+// addToneLosses adds the generator's losses, other than the critic's, to the gradients of fakes.
+func (s *shard) addToneLosses(e example, fakes *nn.Tensor) {
+	tape, targets := s.tape, e.targets
+	interior := s.selectInterior(e.photos)
+	residuals := s.removeWaves(tape.Combine(fakes, 1, s.compensateTargets(targets, fakes, interior), -1))
+	residuals = s.maskRareResiduals(residuals, e)
+	s.amplifyMeanErrors(residuals, e.positions, fakes, interior)
+	residuals = s.widenToneLoss(residuals, interior)
+	tape.AddSquaredError(residuals, nil, pixelWeight*s.toneWeight)
+	blurred := tape.Blur(residuals, s.toneTaps)
+	tape.AddSquaredError(blurred, nil, s.toneWeight)
+	s.measureCropError(e.crop, blurred, interior)
+	if len(s.warps) > 0 && s.edgeWeight > 0 {
+		s.addEdgeReward(e.photos, fakes, targets, interior)
 	}
-	tape.Backpropagate()
 }
 
 // selectInterior returns a soft mask of the garments without their outlines.
-func (r *run) selectInterior(photos *nn.Tensor) *nn.Tensor {
-	coverage := r.tape.Blur(r.tape.SliceChannels(photos, 0, 1), r.coarseTaps)
-	return r.tape.Clamp(r.tape.ApplyAffine(coverage, 5/finder.MaskValue, -4), 0, 1) // 0 up to a coverage of 80%
+func (s *shard) selectInterior(photos *nn.Tensor) *nn.Tensor {
+	coverage := s.tape.Blur(s.tape.SliceChannels(photos, 0, 1), s.coarseTaps)
+	return s.tape.Clamp(s.tape.ApplyAffine(coverage, 5/finder.MaskValue, -4), 0, 1) // 0 up to a coverage of 80%
 }
 
 // compensateTargets darkens the interior of targets while the teacher draws too little ink there. The critic forbids gray, and the
 // tone loss then prefers blank paper to a stroke whose position the photo does not determine.
-func (r *run) compensateTargets(targets, fakes, interior *nn.Tensor) *nn.Tensor {
-	const meanRate, strength, minInk = 0.01, 1.5, 0.005
+func (s *shard) compensateTargets(targets, fakes, interior *nn.Tensor) *nn.Tensor {
+	const strength, minInk = 1.5, 0.005
 	for index, ink := range []*nn.Tensor{targets, fakes} {
-		r.inkMeans[index] += meanRate * (nn.ComputeDotProduct(ink.Values, interior.Values)/float32(len(ink.Values)) - r.inkMeans[index])
+		s.measuredInks[index] = nn.ComputeDotProduct(ink.Values, interior.Values) / float32(len(ink.Values))
 	}
-	gain := max(strength*(r.inkMeans[0]-r.inkMeans[1])/(r.inkMeans[0]+minInk), 0)
-	return r.tape.Multiply(targets, r.tape.ApplyAffine(interior, gain, 1))
+	gain := max(strength*(s.inkMeans[0]-s.inkMeans[1])/(s.inkMeans[0]+minInk), 0)
+	return s.tape.Multiply(targets, s.tape.ApplyAffine(interior, gain, 1))
+}
+
+func (s *shard) mergeInkMeans() {
+	const rate = 0.01 / shardCount
+	for index, ink := range s.measuredInks {
+		s.inkMeans[index] += rate * (ink - s.inkMeans[index])
+	}
 }

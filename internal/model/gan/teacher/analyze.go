@@ -2,6 +2,7 @@ package teacher
 
 import (
 	"context"
+	"math"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
@@ -20,8 +21,7 @@ const (
 func (r *run) isAligned() bool {
 	var test registration.AlignmentTest
 	for _, index := range spreadIndices(r.pairs.GetCount(), min(alignmentSampleCount/2, (r.pairs.GetCount()+1)/2)) {
-		sketch := r.decodeSketch(index)
-		region := registration.FindRegion(sketch)
+		sketch, region := r.decodeSketch(index), r.decodeRegion(index)
 		mask := r.prepared[index].decodeChannel(0).Resize(region.Width, region.Height)
 		warp := registration.Register(mask, region)
 		test.AddPair(mask, sketch, &warp)
@@ -36,15 +36,22 @@ func (r *run) analyzePairs(ctx context.Context) error {
 	}
 	r.warps = make([]registration.Warp, r.pairs.GetCount())
 	return r.updatePairs(ctx, func(index int) {
-		r.warps[index] = registration.Register(registration.FindRegion(r.decodeSketch(index)), r.prepared[index].decodeChannel(0))
+		r.warps[index] = registration.Register(r.decodeRegion(index), r.prepared[index].decodeChannel(0))
 	})
 }
 
 func (r *run) preparePairs(ctx context.Context) error {
 	r.prepared, r.registered = make([]compactPhoto, r.pairs.GetCount()), make([][]uint8, r.pairs.GetCount())
+	r.regions = make([][]uint8, r.pairs.GetCount())
 	return r.updatePairs(ctx, func(index int) {
+		r.regions[index] = plane.EncodeBytes(registration.FindRegion(r.decodeSketch(index)))
 		r.prepared[index] = compressPhoto(r.average.Prepare(r.pairs.GetPhoto(index)), r.pairs.Size)
 	})
+}
+
+// decodeRegion returns the result of registration.FindRegion for a pair's sketch.
+func (r *run) decodeRegion(index int) plane.Plane {
+	return plane.DecodeBytes(r.regions[index], int(math.Sqrt(float64(len(r.regions[index])))))[0]
 }
 
 // refineWarps registers each sketch again, onto the teacher's sketch of its photo.
@@ -58,7 +65,18 @@ func (r *run) refineWarps(ctx context.Context) error {
 }
 
 func (r *run) drawPair(index int) plane.Plane {
-	return plane.DecodeBytes(r.average.Approximate().Draw(r.prepared[index].expandPhoto(), uint64(index)), r.pairs.Size)[0]
+	ink := r.average.Approximate().drawInputs(uint64(index), func(photo inputs) { photo.loadCompactCrop(r.prepared[index], 0, 0) })
+	return plane.DecodeBytes(ink, r.pairs.Size)[0]
+}
+
+// measurePairs returns the results of measurePair for at most maxCount evenly spaced indices below pairCount.
+func measurePairs[T any](ctx context.Context, pairCount, maxCount int, measurePair func(index int) T) ([]T, error) {
+	indices := spreadIndices(pairCount, maxCount)
+	results := make([]T, len(indices))
+	return results, training.RunParallel(ctx, len(indices), func(ctx context.Context, position int) error {
+		results[position] = measurePair(indices[position])
+		return training.Yield(ctx)
+	})
 }
 
 // updatePairs calls update for each pair, and then applies the pair's warp to its sketch.
@@ -67,7 +85,7 @@ func (r *run) updatePairs(ctx context.Context, update func(index int)) error {
 		update(index)
 		r.registered[index] = r.pairs.GetSketch(index)
 		if len(r.warps) > 0 {
-			r.registered[index] = plane.EncodeBytes(r.warps[index].Apply(r.decodeSketch(index))...)
+			r.registered[index] = r.warps[index].ApplyToInk(r.registered[index], r.pairs.Size)
 			if r.options.HasLayout {
 				r.adoptSketchLayout(index)
 			}
@@ -79,7 +97,10 @@ func (r *run) updatePairs(ctx context.Context, update func(index int)) error {
 // adoptSketchLayout replaces the layout planes of a pair's photo with those of its registered sketch. A center line or a button
 // is placed by the outline that was drawn. Under the photo's planes such marks scatter, and the teacher omits them.
 func (r *run) adoptSketchLayout(index int) {
-	region := registration.FindRegion(r.decodeSketch(index)).Resize(r.pairs.Size, r.pairs.Size).SelectAbove(0.5)
+	region := r.decodeRegion(index).Resize(r.pairs.Size, r.pairs.Size).SelectAbove(0.5)
 	// The depth stays that of the photo. The outline must follow it, and a sketch's region can miss its concave parts.
-	copy(r.prepared[index].planes, plane.EncodeBytes(r.warps[index].ApplyWithStride(2, layout.ComputePositions(region)...)...))
+	planes := plane.EncodeBytes(r.warps[index].ApplyWithStride(2, layout.ComputePositions(region)...)...)
+	for pixel := range r.prepared[index].planes {
+		r.prepared[index].planes[pixel] = [layout.PlaneCount]uint8(planes[pixel*layout.PlaneCount:])
+	}
 }

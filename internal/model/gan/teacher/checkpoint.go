@@ -21,14 +21,23 @@ import (
 func (r *run) computeDigest(body []byte) []byte {
 	digest := sha256.New()
 	fmt.Fprintln(digest, r.live.getVersion(), r.options.Seed, r.plan, r.pairs.Size, r.pairs.GetCount())
-	for _, getImage := range []func(int) []uint8{r.pairs.GetPhoto, r.pairs.GetSketch} {
-		for index := range r.pairs.GetCount() {
-			digest.Write(getImage(index))
-		}
-	}
+	digest.Write(r.getPairsDigest())
 	digest.Write(r.startDigest[:])
 	digest.Write(body)
 	return digest.Sum(nil)
+}
+
+// getPairsDigest caches its result, because the pairs are a hundred times as large as a checkpoint.
+func (r *run) getPairsDigest() []byte {
+	if r.pairsDigest == nil {
+		digest := sha256.New()
+		for index := range r.pairs.GetCount() {
+			digest.Write(r.pairs.GetPhoto(index))
+			digest.Write(r.pairs.GetSketch(index))
+		}
+		r.pairsDigest = digest.Sum(nil)
+	}
+	return r.pairsDigest
 }
 
 func (r *run) listState(warps []registration.Warp) (state [][]float32) {
@@ -41,7 +50,7 @@ func (r *run) listState(warps []registration.Warp) (state [][]float32) {
 	for index := range r.lossHistories {
 		state = append(state, r.lossHistories[index].keys[:], r.lossHistories[index].losses[:])
 	}
-	return append(state, r.inkMeans[:], r.meanErrors)
+	return append(state, r.inkMeans[:], r.typicalLineInk[:], r.meanErrors, r.cropErrors[:])
 }
 
 func (r *run) encodeCheckpoint() []byte {

@@ -1,8 +1,6 @@
 package teacher
 
 import (
-	"slices"
-
 	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/model/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
@@ -19,20 +17,20 @@ const (
 type compactPhoto struct {
 	size   int
 	pixels []uint8
-	// planes holds the interleaved layout planes at the even rows and columns. It is nil for a teacher without a layout.
-	planes []uint8
+	// planes holds the layout planes at the even rows and columns. It is nil for a teacher without a layout.
+	planes [][layout.PlaneCount]uint8
 }
 
 func compressPhoto(prepared []uint8, size int) compactPhoto {
 	if len(prepared) == size*size*finder.ChannelCount {
 		return compactPhoto{size: size, pixels: prepared}
 	}
-	c := compactPhoto{size, make([]uint8, size*size*fineChannelCount), make([]uint8, 0, size*size/4*layout.PlaneCount)}
+	c := compactPhoto{size, make([]uint8, size*size*fineChannelCount), make([][layout.PlaneCount]uint8, 0, size*size/4)}
 	for index := range size * size {
 		source, pixel := prepared[index*preparedChannelCount:][:preparedChannelCount], c.pixels[index*fineChannelCount:][:fineChannelCount]
 		*(*[finder.ChannelCount]uint8)(pixel), pixel[finder.ChannelCount] = [finder.ChannelCount]uint8(source), source[finder.ChannelCount+layout.Depth]
 		if index%2 == 0 && index/size%2 == 0 {
-			c.planes = append(c.planes, source[finder.ChannelCount:]...)
+			c.planes = append(c.planes, [layout.PlaneCount]uint8(source[finder.ChannelCount:]))
 		}
 	}
 	return c
@@ -57,34 +55,28 @@ func (c compactPhoto) isBackdrop(top, left, side int) bool {
 	return true
 }
 
-func (c compactPhoto) expandPhoto() []uint8 { return c.expandCrop(nil, 0, 0, c.size) }
+// loadCompactCrop is loadCrop for a compactPhoto.
+func (c inputs) loadCompactCrop(photo compactPhoto, top, left int) {
+	channelCount, half := len(photo.pixels)/(photo.size*photo.size), photo.size/2
+	for y := range c.photos.Height {
+		row := photo.pixels[((top+y)*photo.size+left)*channelCount:][:c.photos.Width*channelCount]
+		if finder.ConvertPrepared(c.photos.Values[c.photos.GetOffset(0, y, 0):], row, channelCount); c.positions == nil || y%2 != 0 {
+			continue
+		}
+		upper, lower := photo.planes[(top+y)/2*half:], photo.planes[min((top+y+1)/2, half-1)*half:]
+		features := c.positions.Values[c.positions.GetOffset(0, y/2, 0):]
+		for x := 0; x < c.photos.Width; x += 2 {
+			first, second := (left+x)/2, min((left+x+1)/2, half-1)
+			planes := averagePlanes(&upper[first], &upper[second], &lower[first], &lower[second])
+			planes[layout.Depth] = row[x*fineChannelCount+finder.ChannelCount]
+			layout.ComputeFeatures(features[x/2*layout.FeatureCount:], planes)
+		}
+	}
+}
 
-// expandCrop returns a square crop as a prepared photo, in buffer if that is large enough. Only its even rows and columns have valid planes.
-func (c compactPhoto) expandCrop(buffer []uint8, top, left, side int) []uint8 {
-	if c.planes == nil {
-		buffer = buffer[:0]
-		for y := top; y < top+side; y++ {
-			buffer = append(buffer, c.pixels[(y*c.size+left)*finder.ChannelCount:][:side*finder.ChannelCount]...)
-		}
-		return buffer
+func averagePlanes(first, second, third, fourth *[layout.PlaneCount]uint8) (means [layout.PlaneCount]uint8) {
+	for index := range means {
+		means[index] = uint8((uint(first[index]) + uint(second[index]) + uint(third[index]) + uint(fourth[index]) + 2) / 4)
 	}
-	buffer = slices.Grow(buffer[:0], side*side*preparedChannelCount)[:side*side*preparedChannelCount]
-	half := c.size / 2
-	for y := range side {
-		upper, lower := c.planes[(top+y)/2*half*layout.PlaneCount:], c.planes[min((top+y+1)/2, half-1)*half*layout.PlaneCount:]
-		for x := range side {
-			source := c.pixels[((top+y)*c.size+left+x)*fineChannelCount:][:fineChannelCount]
-			pixel := buffer[(y*side+x)*preparedChannelCount:][:preparedChannelCount]
-			if *(*[finder.ChannelCount]uint8)(pixel) = [finder.ChannelCount]uint8(source); (x|y)%2 != 0 {
-				continue
-			}
-			first, second := (left+x)/2*layout.PlaneCount, min((left+x+1)/2, half-1)*layout.PlaneCount
-			for index := range layout.PlaneCount {
-				sum := int(upper[first+index]) + int(upper[second+index]) + int(lower[first+index]) + int(lower[second+index])
-				pixel[finder.ChannelCount+index] = uint8((sum + 2) / 4)
-			}
-			pixel[finder.ChannelCount+layout.Depth] = source[finder.ChannelCount]
-		}
-	}
-	return buffer
+	return means
 }

@@ -1,6 +1,8 @@
 package teacher
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -43,31 +45,57 @@ type tracing struct {
 	fillsFolds bool
 }
 
-func (r *run) measureTracing() tracing {
+// tracingMeasurement is what measureTracing takes from one pair.
+type tracingMeasurement struct {
+	// The tones of a wash hide its lines from inkCells, and the merged lines of a thick pen are missing in lineCells.
+	inkCells, lineCells, valleyCells tracingCells
+	// The remaining fields are set only for a -v2 model.
+	energy, blurredEnergy float64
+	inks, edges           []float64
+}
+
+func (r *run) measurePairTracing(index int) (m tracingMeasurement) {
 	const blurShare, outlineShare = 1.0 / 64, 0.04
-	size := r.pairs.Size
+	sigma, sketch, photo := blurShare*float64(r.pairs.Size), r.decodeSketch(index), r.prepared[index]
+	mask, tone, chroma := photo.decodeChannel(0), photo.decodeChannel(1), photo.decodeChannel(3)
+	// The training refines r.warps, so with those a resumed run would not measure the same.
+	warp := registration.Register(r.decodeRegion(index), mask)
+	registered := warp.Apply(sketch)[0]
+	ink, edge := registered.Blur(sigma), plane.ComputeEdges(tone, chroma).Blur(sigma)
+	interior := mask.SelectAbove(0.5).Erode(outlineShare * float32(r.pairs.Size))
+	if m.inkCells = measureCells(ink, edge, interior); r.options.HasLayout {
+		lines := extractLines(registered).Blur(sigma)
+		m.lineCells, m.valleyCells = measureCells(lines, edge, interior), measureCells(lines, r.computeValleys(tone).Blur(sigma), interior)
+		return m
+	}
+	blurred := sketch.Blur(1)
+	m.energy, m.blurredEnergy = float64(sketch.MultiplyValues(sketch).ComputeMean()), float64(blurred.MultiplyValues(blurred).ComputeMean())
+	for pixel, share := range interior.Values {
+		if share > 0 {
+			m.inks, m.edges = append(m.inks, float64(ink.Values[pixel])), append(m.edges, float64(edge.Values[pixel]))
+		}
+	}
+	return m
+}
+
+// measureTracing sets r.tracing.
+func (r *run) measureTracing(ctx context.Context) error {
+	measurements, err := measurePairs(ctx, r.pairs.GetCount(), alignmentSampleCount, r.measurePairTracing)
+	if err == nil {
+		r.tracing = r.summarizeTracing(measurements)
+	}
+	return err
+}
+
+func (r *run) summarizeTracing(measurements []tracingMeasurement) tracing {
 	var energy, blurredEnergy float64
 	var inks, edges []float64
-	// The tones of a wash hide its lines from test, and the merged lines of a thick pen are missing in lineTest.
 	var test, lineTest, valleyTest tracingTest
-	for _, index := range spreadIndices(r.pairs.GetCount(), alignmentSampleCount) {
-		sketch, photo := r.decodeSketch(index), plane.DecodeBytes(r.prepared[index].pixels, size)
-		blurred := sketch.Blur(1)
-		energy += float64(sketch.MultiplyValues(sketch).ComputeMean())
-		blurredEnergy += float64(blurred.MultiplyValues(blurred).ComputeMean())
-		registered := registerOutline(sketch, photo[0])
-		ink := registered.Blur(blurShare * float64(size))
-		edge := plane.ComputeEdges(photo[1], photo[3]).Blur(blurShare * float64(size)) // the tone and the chroma
-		interior := photo[0].SelectAbove(0.5).Erode(outlineShare * float32(size))
-		test.addPair(ink, edge, interior)
-		lines := extractLines(registered).Blur(blurShare * float64(size))
-		lineTest.addPair(lines, edge, interior)
-		valleyTest.addPair(lines, r.computeValleys(photo[1]).Blur(blurShare*float64(size)), interior)
-		for pixel, share := range interior.Values {
-			if share > 0 {
-				inks, edges = append(inks, float64(ink.Values[pixel])), append(edges, float64(edge.Values[pixel]))
-			}
-		}
+	for _, m := range measurements {
+		test.addPair(m.inkCells)
+		lineTest.addPair(m.lineCells)
+		valleyTest.addPair(m.valleyCells)
+		energy, blurredEnergy, inks, edges = energy+m.energy, blurredEnergy+m.blurredEnergy, append(inks, m.inks...), append(edges, m.edges...)
 	}
 	result := tracing{share: computeRamp(test.computeCorrelation(), unrelatedCellCorrelation, tracingCellCorrelation)}
 	if r.options.HasLayout {
@@ -100,12 +128,6 @@ func extractLines(sketch plane.Plane) plane.Plane {
 	return sketch.CombineValues(openSketch(sketch, 3), func(ink, tone float32) float32 { return ink - tone })
 }
 
-// registerOutline does not use r.warps, which the training refines, so a resumed run measures the same.
-func registerOutline(sketch, mask plane.Plane) plane.Plane {
-	warp := registration.Register(registration.FindRegion(sketch), mask)
-	return warp.Apply(sketch)[0]
-}
-
 // computeRamp returns 0 up to start, and 1 from end. It returns 0 for NaN, which blank sketches and plain garments give.
 func computeRamp(value, start, end float64) float64 {
 	return float64(plane.Clamp(float32((value-start)/(end-start)), 0, 1))
@@ -118,7 +140,7 @@ func (r *run) sharpenEdgeReward() {
 	if len(r.warps) == 0 {
 		return
 	}
-	traced := r.getTracing()
+	traced := r.tracing
 	if traced.fillsFolds {
 		r.fineTaps, r.ridgeTaps = nn.NewGaussianTaps(valleyFineSigma*r.getScale()), nn.NewGaussianTaps(valleyCoarseSigma*r.getScale())
 		r.edgeWeight = valleyWeight
@@ -153,9 +175,9 @@ func (r *run) scaleEdgeReward() {
 }
 
 // computeEdgeRewards returns the band-pass filtered edges of photos.
-func (r *run) computeEdgeRewards(photos *nn.Tensor) *nn.Tensor {
+func (s *shard) computeEdgeRewards(photos *nn.Tensor) *nn.Tensor {
 	const step = finder.ChannelCount
-	tape := &r.tape
+	tape := s.tape
 	edges := tape.NewInput(photos.WithChannels(1))
 	clear(edges.Values)
 	for image := range photos.BatchSize {
@@ -171,57 +193,81 @@ func (r *run) computeEdgeRewards(photos *nn.Tensor) *nn.Tensor {
 			}
 		}
 	}
-	return tape.Combine(tape.Blur(edges, r.fineTaps), 1, tape.Blur(edges, r.ridgeTaps), -1)
+	return tape.Combine(tape.Blur(edges, s.fineTaps), 1, tape.Blur(edges, s.ridgeTaps), -1)
 }
 
 // addEdgeReward moves ink inside the garment onto the photo's edges, without changing its amount. Registration leaves the
 // interior lines of freehand sketches too far from their seams for the tone loss to place them.
-func (r *run) addEdgeReward(photos, fakes, targets, interior *nn.Tensor) {
-	tape, computeRewards := &r.tape, r.computeEdgeRewards
-	if r.getTracing().fillsFolds {
-		computeRewards = r.computeValleyRewards
+func (s *shard) addEdgeReward(photos, fakes, targets, interior *nn.Tensor) {
+	tape, computeRewards := s.tape, s.computeEdgeRewards
+	if s.tracing.fillsFolds {
+		computeRewards = s.computeValleyRewards
 	}
 	rewards := tape.Multiply(computeRewards(photos), interior).Values
-	r.limitRewards(rewards, fakes, targets, interior)
-	if excess := r.inkMeans[1]/(r.inkMeans[0]+1e-3) - 1; r.options.HasLayout && excess > 0 { // The teacher also traces faint edges.
+	s.limitRewards(rewards, fakes, targets, interior)
+	if excess := s.inkMeans[1]/(s.inkMeans[0]+1e-3) - 1; s.options.HasLayout && excess > 0 { // The teacher also traces faint edges.
 		const strength = 4
-		for index, reward := range rewards {
-			rewards[index] = min(reward, reward/(1+strength*excess))
-		}
+		reduced := tape.ApplyAffine(tape.WrapValues(fakes.Shape, rewards), 1/(1+strength*excess), 0)
+		kernel.ApplyFlat(kernel.Minimum, kernel.Constants{}, rewards, rewards, reduced.Values)
 	}
-	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -r.edgeWeight*r.toneWeight/float32(len(rewards)))
+	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -s.edgeWeight*s.toneWeight/float32(len(rewards)))
 }
 
 // limitRewards removes the reward for a line that is already as dark as any nearby ink of targets, so that gray seams stay gray.
-// In a -v3 model, the limit is at most the batch's typical line, because a dark cuff or outline is near many seams. The penalty
+// In a -v3 model, the limit is at most the style's typical line, because a dark cuff or outline is near many seams. The penalty
 // beside a line also ends at the tone of a wash.
-func (r *run) limitRewards(rewards []float32, fakes, targets, interior *nn.Tensor) {
+func (s *shard) limitRewards(rewards []float32, fakes, targets, interior *nn.Tensor) {
 	const cellSize, minInk = 8, 0.1
 	side, cellCount := fakes.Width, fakes.Width/cellSize
-	getCell := func(pixel int) int { return pixel/side/cellSize*cellCount + pixel%side/cellSize }
 	maxima, limits := make([]float32, len(rewards)/(cellSize*cellSize)), make([]float32, len(rewards)/(cellSize*cellSize))
-	minima := slices.Repeat([]float32{1}, len(maxima))
-	for pixel, ink := range targets.Values {
-		cell := getCell(pixel)
-		minima[cell], maxima[cell] = min(minima[cell], ink), max(maxima[cell], ink*interior.Values[pixel])
+	minima, lows, highs, inner := make([]float32, len(maxima)), make([]float32, side), make([]float32, side), make([]float32, side)
+	for cellRow := range len(maxima) / cellCount {
+		copy(lows, targets.Values[cellRow*cellSize*side:])
+		clear(highs)
+		for start := cellRow * cellSize * side; start < (cellRow+1)*cellSize*side; start += side {
+			kernel.ApplyFlat(kernel.Multiply, kernel.Constants{}, inner, targets.Values[start:], interior.Values[start:])
+			kernel.ApplyFlat(kernel.Maximum, kernel.Constants{}, highs, highs, inner)
+			kernel.ApplyFlat(kernel.Minimum, kernel.Constants{}, lows, lows, targets.Values[start:])
+		}
+		for x := range cellCount {
+			minima[cellRow*cellCount+x], maxima[cellRow*cellCount+x] = slices.Min(lows[x*cellSize:][:cellSize]), slices.Max(highs[x*cellSize:][:cellSize])
+		}
 	}
 	for start := 0; start < len(maxima); start += cellCount * cellCount {
 		image := plane.Plane{Width: cellCount, Height: cellCount, Values: maxima[start:][:cellCount*cellCount]}
 		image.ReduceNeighborhoods(kernel.Maximum, limits[start:][:cellCount*cellCount])
 	}
 	lineInk := float32(1)
-	if inks := slices.DeleteFunc(maxima, func(ink float32) bool { return ink <= minInk }); r.options.HasLayout && len(inks) > 0 {
-		lineInk = plane.ComputeQuantile(inks, 0.5)
+	if s.lineInks = slices.DeleteFunc(maxima, func(ink float32) bool { return ink <= minInk }); s.options.HasLayout {
+		lineInk = s.typicalLineInk[0]
 	}
-	for pixel, ink := range fakes.Values {
-		cell := getCell(pixel)
-		if ink > lineInk || ink > limits[cell] && limits[cell] > minInk {
-			rewards[pixel] = min(rewards[pixel], 0)
+	for cell, limit := range limits {
+		maxInk, minInkOfWash := lineInk, float32(0)
+		if limit > minInk {
+			maxInk = min(maxInk, limit)
 		}
-		if r.options.HasLayout && ink < minima[cell] && minima[cell] > minInk {
-			rewards[pixel] = max(rewards[pixel], 0)
+		if s.options.HasLayout && minima[cell] > minInk {
+			minInkOfWash = minima[cell]
+		}
+		for y := range cellSize {
+			start := (cell/cellCount*cellSize+y)*side + cell%cellCount*cellSize
+			row := rewards[start:][:cellSize]
+			for x, ink := range fakes.Values[start:][:cellSize] {
+				if ink > maxInk && row[x] > 0 || ink < minInkOfWash && row[x] < 0 {
+					row[x] = 0
+				}
+			}
 		}
 	}
+}
+
+// mergeLineInks moves typicalLineInk towards the median of the darkest inks of the cells that limitRewards has seen.
+func (s *shard) mergeLineInks() {
+	const stepLength = 0.001
+	for _, ink := range s.lineInks {
+		s.typicalLineInk[0] += stepLength * float32(cmp.Compare(ink, s.typicalLineInk[0]))
+	}
+	s.lineInks = nil
 }
 
 // tracingGridSize is the number of cells on each axis of a garment's bounding box.
@@ -233,20 +279,36 @@ type tracingTest struct {
 	inks, edges [tracingGridSize * tracingGridSize][]float64
 }
 
-func (t *tracingTest) addPair(ink, edge, interior plane.Plane) {
+// tracingCells holds one pair's means in each cell. hasArea is false for a cell with too little of the garment.
+type tracingCells [tracingGridSize * tracingGridSize]struct {
+	ink, edge float64
+	hasArea   bool
+}
+
+func measureCells(ink, edge, interior plane.Plane) (cells tracingCells) {
 	const minAreaShare = 0.004
-	var sums [len(t.inks)]struct{ ink, edge, area float64 }
 	box := interior.FindBounds()
-	for pixel, share := range interior.Values {
-		if share > 0 {
-			x, y := pixel%interior.Width-box.Min.X, pixel/interior.Width-box.Min.Y
-			sum := &sums[y*tracingGridSize/box.Dy()*tracingGridSize+x*tracingGridSize/box.Dx()]
-			sum.ink, sum.edge, sum.area = sum.ink+float64(ink.Values[pixel]), sum.edge+float64(edge.Values[pixel]), sum.area+1
+	getStart := func(cell, length int) int { return (cell*length + tracingGridSize - 1) / tracingGridSize }
+	for index := range cells {
+		var inkSum, edgeSum, area float32
+		column, row := index%tracingGridSize, index/tracingGridSize
+		left, right := box.Min.X+getStart(column, box.Dx()), box.Min.X+getStart(column+1, box.Dx())
+		for y := box.Min.Y + getStart(row, box.Dy()); y < box.Min.Y+getStart(row+1, box.Dy()); y++ {
+			inks, edges := ink.GetRow(y)[left:right], edge.GetRow(y)[left:right]
+			for x, share := range interior.GetRow(y)[left:right] {
+				inkSum, edgeSum, area = inkSum+share*inks[x], edgeSum+share*edges[x], area+share
+			}
 		}
+		cell := &cells[index]
+		cell.ink, cell.edge, cell.hasArea = float64(inkSum/area), float64(edgeSum/area), area > minAreaShare*float32(len(interior.Values))
 	}
-	for cell, sum := range sums {
-		if sum.area > minAreaShare*float64(len(interior.Values)) {
-			t.inks[cell], t.edges[cell] = append(t.inks[cell], sum.ink/sum.area), append(t.edges[cell], sum.edge/sum.area)
+	return cells
+}
+
+func (t *tracingTest) addPair(cells tracingCells) {
+	for index, cell := range cells {
+		if cell.hasArea {
+			t.inks[index], t.edges[index] = append(t.inks[index], cell.ink), append(t.edges[index], cell.edge)
 		}
 	}
 }

@@ -44,6 +44,7 @@ func measureEdgeWeights(t *testing.T, pairs *dataset.Pairs, options Options) (in
 	r, err := newRun(pairs, options)
 	require.NoError(t, err)
 	require.NoError(t, r.analyzePairs(t.Context()))
+	require.NoError(t, r.measureTracing(t.Context()))
 	r.scaleToneLoss()
 	r.scaleEdgeReward()
 	initial = r.edgeWeight
@@ -83,7 +84,7 @@ func createImage(value float32) *nn.Tensor {
 func TestEdgeRewardEndsAtTheDarknessOfTheDrawnLines(t *testing.T) {
 	fakes, targets, rewards := createImage(0.2), createImage(0), createImage(1).Values
 	targets.Values[200], fakes.Values[1], fakes.Values[2], rewards[2] = 0.5, 0.6, 0.6, -1
-	new(run).limitRewards(rewards, fakes, targets, createImage(1))
+	newTestShard(new(run)).limitRewards(rewards, fakes, targets, createImage(1))
 	require.Equal(t, []float32{1, 0, -1}, rewards[:3])
 }
 
@@ -92,6 +93,11 @@ func TestEdgeRewardKeepsGraySeamsAndAWashBesideACuff(t *testing.T) {
 	targets.Values[0], targets.Values[8], targets.Values[128], targets.Values[255] = 0.5, 0.5, 0.5, 1
 	copy(fakes.Values, []float32{0.4, 0.6, 0.4, 0.2})
 	copy(rewards, []float32{1, 1, -1, -1})
-	(&run{options: Options{HasLayout: true}}).limitRewards(rewards, fakes, targets, createImage(1))
+	s := newTestShard(&run{options: Options{HasLayout: true}})
+	for range 500 { // The typical line is a running median.
+		s.limitRewards(createImage(1).Values, fakes, targets, createImage(1))
+		s.mergeLineInks()
+	}
+	s.limitRewards(rewards, fakes, targets, createImage(1))
 	require.Equal(t, []float32{1, 0, -1, 0}, rewards[:4])
 }

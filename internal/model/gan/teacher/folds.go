@@ -22,9 +22,9 @@ func (r *run) computeValleys(tone plane.Plane) plane.Plane {
 }
 
 // computeValleyRewards returns a signed depth for each pixel of photos.
-func (r *run) computeValleyRewards(photos *nn.Tensor) *nn.Tensor {
-	tone := r.tape.SliceChannels(photos, 1, 1)
-	return r.tape.Combine(r.tape.Blur(tone, r.ridgeTaps), 1, r.tape.Blur(tone, r.fineTaps), -1)
+func (s *shard) computeValleyRewards(photos *nn.Tensor) *nn.Tensor {
+	tone := s.tape.SliceChannels(photos, 1, 1)
+	return s.tape.Combine(s.tape.Blur(tone, s.ridgeTaps), 1, s.tape.Blur(tone, s.fineTaps), -1)
 }
 
 // fillsFolds takes the correlations of tracingTest with the photos' valleys and edges.

@@ -35,7 +35,7 @@ func TestValleyRewardPeaksInsideADarkFold(t *testing.T) {
 			photos.Values[photos.GetOffset(0, y, x)+1] = -1
 		}
 	}
-	row := r.computeValleyRewards(photos).Values[center*side:][:side]
+	row := newTestShard(r).computeValleyRewards(photos).Values[center*side:][:side]
 	require.Greater(t, row[center], max(row[center+1], 0.3))
 	require.Negative(t, row[center+3])
 }

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/model/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
 )
 
 func TestLayoutTeacherLearnsABeltThatThePhotoLacks(t *testing.T) {
@@ -43,8 +43,8 @@ func TestFreehandPairTakesTheLayoutOfItsSketch(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, r.analyzePairs(t.Context()))
 	locateCenter := func() int {
-		row := plane.DecodeBytes(r.prepared[0].expandPhoto(), size)[finder.ChannelCount+layout.BoxX].GetRow(size / 2)
-		return slices.IndexFunc(row, func(value float32) bool { return value > 0.5 })
+		row := r.prepared[0].planes[size/4*size/2:][:size/2]
+		return 2 * slices.IndexFunc(row, func(planes [layout.PlaneCount]uint8) bool { return planes[layout.BoxX] > 127 })
 	}
 	initialCenter := locateCenter()
 	// This shifts the registered sketch to the left.
@@ -58,12 +58,12 @@ func TestCompactPhotoGivesTheInputsOfThePreparedOne(t *testing.T) {
 	pairs := phototest.DrawPairs(1, 1, size, 1, false)
 	r, err := newRun(pairs, Options{HasLayout: true})
 	require.NoError(t, err)
-	prepared := r.live.Prepare(pairs.GetPhoto(0))
+	prepared, tape := r.live.Prepare(pairs.GetPhoto(0)), new(nn.Tape)
 	for _, offset := range []int{0, 31, size - side} {
-		expected, actual := r.live.newInputs(&r.tape, 1, side), r.live.newInputs(&r.tape, 1, side)
-		expected.loadCrop(0, prepared, size, offset, offset)
-		actual.loadCrop(0, compressPhoto(prepared, size).expandCrop(nil, offset, offset, side), side, 0, 0)
+		expected, actual := r.live.newInputs(tape, side), r.live.newInputs(tape, side)
+		expected.loadCrop(prepared, size, offset, offset)
+		actual.loadCompactCrop(compressPhoto(prepared, size), offset, offset)
 		require.Equal(t, expected.photos.Values, actual.photos.Values)
-		require.LessOrEqual(t, r.tape.AddSquaredError(actual.positions, expected.positions, 0), float32(offset%2)*0.05, "offset %d", offset)
+		require.LessOrEqual(t, tape.AddSquaredError(actual.positions, expected.positions, 0), float32(offset%2)*0.05, "offset %d", offset)
 	}
 }

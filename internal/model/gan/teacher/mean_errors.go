@@ -11,29 +11,44 @@ import (
 // drawings would share a smaller cell.
 func getErrorGridSize(imageSize int) int { return imageSize / 4 }
 
-// amplifyMeanErrors updates the moving average of residuals at each position in the garment, and adds it to the gradients of fakes.
+// amplifyMeanErrors measures residuals at each position in the garment, and adds their moving average to the gradients of fakes.
 // A thin mark that every drawing has, such as a raglan seam, is a small part of one batch's error, and the critic removes its
 // faint beginnings. In the average, the displaced seams of the photos cancel and that mark remains.
-func (r *run) amplifyMeanErrors(residuals, positions, fakes, interior *nn.Tensor) {
+func (s *shard) amplifyMeanErrors(residuals, positions, fakes, interior *nn.Tensor) {
 	// maxNoise exceeds what a mark of one drawing adds to an average. gain is relative to an unblurred tone loss.
-	const rate, maxNoise, gain = 0.015, 0.1, 10
-	if !r.options.HasLayout {
+	const maxNoise, gain = 0.1, 10
+	if !s.options.HasLayout {
 		return
 	}
-	gradients, side, gridSize := r.tape.GetGradients(fakes), residuals.Width, getErrorGridSize(r.pairs.Size)
-	scale := 2 * gain * r.toneWeight / float32(len(gradients))
+	gradients, side, gridSize := s.tape.GetGradients(fakes), residuals.Width, getErrorGridSize(s.pairs.Size)
+	scale := 2 * gain * s.toneWeight / float32(len(gradients))
 	for block := range positions.CountPixels() {
 		first := unet.BlockSize * (block/positions.Width*side + block%positions.Width)
 		pixels, weight := [blockArea]int{first, first + 1, first + side, first + side + 1}, interior.Values[first]
 		if weight == 0 {
 			continue
 		}
-		mean := &r.meanErrors[layout.GetCell(positions.Values[block*layout.FeatureCount:], gridSize)]
+		measured := blockError{cell: int32(layout.GetCell(positions.Values[block*layout.FeatureCount:], gridSize)), weight: weight}
+		mean := s.meanErrors[measured.cell]
+		gradient := scale * weight * (mean - plane.Clamp(mean, -maxNoise, maxNoise))
 		for _, pixel := range pixels {
-			*mean += rate / blockArea * weight * (residuals.Values[pixel] - *mean)
+			measured.residual += residuals.Values[pixel] / blockArea
+			gradients[pixel] += gradient
 		}
-		for _, pixel := range pixels {
-			gradients[pixel] += scale * weight * (*mean - plane.Clamp(*mean, -maxNoise, maxNoise))
-		}
+		s.blockErrors = append(s.blockErrors, measured)
 	}
+}
+
+// blockError is the mean residual of one block of pixels in a cell of run.meanErrors. weight is its share of the garment's interior.
+type blockError struct {
+	cell             int32
+	weight, residual float32
+}
+
+func (s *shard) mergeBlockErrors() {
+	const rate = 0.015
+	for _, measured := range s.blockErrors {
+		s.meanErrors[measured.cell] += rate * measured.weight * (measured.residual - s.meanErrors[measured.cell])
+	}
+	s.blockErrors = s.blockErrors[:0]
 }

@@ -16,11 +16,12 @@ func TestOnlyAnErrorOfManyDrawingsIsAmplified(t *testing.T) {
 	r, err := newRun(phototest.DrawPairs(1, 1, 32, 1, false), Options{HasLayout: true})
 	require.NoError(t, err)
 	r.toneWeight = 1
-	shape, positions := nn.NewShape(1, side, side, 1), r.tape.NewInput(nn.NewShape(1, side/2, side/2, layout.FeatureCount))
+	s := newTestShard(r)
+	shape, positions := nn.NewShape(1, side, side, 1), s.tape.NewInput(nn.NewShape(1, side/2, side/2, layout.FeatureCount))
 	for block := range positions.CountPixels() {
 		layout.ComputeFeatures(positions.Values[block*layout.FeatureCount:], [layout.PlaneCount]uint8{uint8(block % 2 * 255), uint8(block / 2 * 255)})
 	}
-	fakes, interior := r.tape.NewVariable(shape), nn.NewConstant(shape, slices.Repeat([]float32{1}, side*side))
+	fakes, interior := s.tape.NewVariable(shape), nn.NewConstant(shape, slices.Repeat([]float32{1}, side*side))
 	for step := range stepCount {
 		// Every drawing has a seam in the last block, and one in 50 has a logo in the first.
 		residuals := make([]float32, side*side)
@@ -28,9 +29,10 @@ func TestOnlyAnErrorOfManyDrawingsIsAmplified(t *testing.T) {
 		if step%50 == 0 {
 			copy(residuals, []float32{-1, -1, 0, 0, -1, -1})
 		}
-		r.amplifyMeanErrors(nn.NewConstant(shape, residuals), positions, fakes, interior)
+		s.amplifyMeanErrors(nn.NewConstant(shape, residuals), positions, fakes, interior)
+		s.mergeBlockErrors()
 	}
-	gradients := r.tape.GetGradients(fakes)
+	gradients := s.tape.GetGradients(fakes)
 	require.Zero(t, gradients[0])
 	require.Less(t, gradients[side*side-1], float32(-0.2*stepCount))
 }

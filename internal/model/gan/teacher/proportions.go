@@ -26,7 +26,7 @@ func (r *run) measureProportions(ctx context.Context) (parameters proportion.Par
 	}
 	parameters, err = estimateAfter(func(index int) {
 		pairs[index].Photo = proportion.MeasureProfile(r.prepared[index].decodeChannel(0))
-		pairs[index].Sketch = proportion.MeasureProfile(registration.FindRegion(r.decodeSketch(index)))
+		pairs[index].Sketch = proportion.MeasureProfile(r.decodeRegion(index))
 	})
 	if err != nil || parameters.IsIdentity() {
 		return parameters, err

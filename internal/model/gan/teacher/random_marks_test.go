@@ -25,7 +25,7 @@ func TestToneLossIgnoresThePhaseOfABentHatch(t *testing.T) {
 		lines := plane.Generate(cropSize, cropSize, func(x, y int) float32 {
 			return float32(math.Sin(2 * math.Pi * (frequencyX*float64(x) + frequencyY*float64(y))))
 		})
-		return 2 * r.tape.AddSquaredError(r.removeWaves(nn.NewConstant(nn.NewShape(1, cropSize, cropSize, 1), lines.Values)), nil, 0)
+		return 2 * new(nn.Tape).AddSquaredError(newTestShard(r).removeWaves(nn.NewConstant(nn.NewShape(1, cropSize, cropSize, 1), lines.Values)), nil, 0)
 	}
 	require.Less(t, measureKeptEnergy(0.005, 1.0/11), float32(0.15))
 	require.Greater(t, measureKeptEnergy(1.0/11, 0), float32(0.9))
@@ -47,7 +47,6 @@ func TestOnlyMarksOnBlankPaperGetTheWideToneLoss(t *testing.T) {
 		r, err := newRun(pairs, Options{HasLayout: true})
 		require.NoError(t, err)
 		require.NoError(t, r.analyzePairs(t.Context()))
-		r.getTracing = func() tracing { return tracing{} }
 		return r.measureSparseShare()
 	}
 	require.Equal(t, float32(1), measureShare(0))

@@ -36,45 +36,62 @@ func (h *lossHistory) addLoss(pairIndex int, loss float32) {
 // show the region. pairCount is the number of training pairs.
 func (h *lossHistory) computeLimit(pairIndex, pairCount int) float32 {
 	const minPairShare = 0.15
-	losses := h.losses
-	if own := slices.Index(h.keys[:], float32(pairIndex+1)); own >= 0 {
-		losses[own] = 0
-	}
-	slices.Sort(losses[:])
 	rank := int(math.Ceil(minPairShare * float64(min(pairCount, historyLength))))
-	return max(minLoss, losses[historyLength-rank])
+	var buffer [historyLength]float32
+	largest := buffer[:rank] // in ascending order
+	for entry, loss := range h.losses {
+		if loss > largest[0] && h.keys[entry] != float32(pairIndex+1) {
+			position := 0
+			for ; position+1 < rank && largest[position+1] < loss; position++ {
+				largest[position] = largest[position+1]
+			}
+			largest[position] = loss
+		}
+	}
+	return max(minLoss, largest[0])
 }
 
 // maskRareResiduals sets residuals to 0 in each cell whose local loss exceeds the limit of its region. Without that, the teacher
 // memorizes a mark of one drawing, and its deposit copies the mark. A smaller gradient would not do, because the optimizer normalizes
 // its updates. See journal/leakage.md.
-func (r *run) maskRareResiduals(residuals *nn.Tensor, b batch) *nn.Tensor {
+func (s *shard) maskRareResiduals(residuals *nn.Tensor, e example) *nn.Tensor {
 	const windowSigma = 0.7 // in cells
-	if !r.options.HasLayout {
+	if !s.options.HasLayout {
 		return residuals
 	}
-	blurred := r.tape.Blur(r.tape.WrapValues(residuals.Shape, residuals.Values), r.toneTaps)
-	cellSize, side, mask := int(8*r.getScale()), residuals.Width, r.tape.NewInput(residuals.Shape)
-	for image, pairIndex := range b.pairIndices {
-		var limits, maxima [lossHistoryCount]float32
-		crop := plane.Plane{Width: side, Height: side, Values: blurred.Values[image*side*side:][:side*side]}
-		cells := crop.MultiplyValues(crop).Resize(side/cellSize, side/cellSize).Blur(windowSigma)
-		for cell, square := range cells.Values {
-			history := b.getHistoryIndex(image, cell%cells.Width*cellSize+cellSize/2, cell/cells.Width*cellSize+cellSize/2)
-			if limits[history] == 0 {
-				limits[history] = r.lossHistories[history].computeLimit(pairIndex, r.pairs.GetCount())
-			}
-			loss := max(minLoss, square*r.toneWeight)
-			maxima[history], cells.Values[cell] = max(maxima[history], loss), plane.ConvertBool(loss <= limits[history])
+	blurred := s.tape.Blur(s.tape.WrapValues(residuals.Shape, residuals.Values), s.toneTaps)
+	cellSize, side, mask := int(8*s.getScale()), residuals.Width, s.tape.NewInput(residuals.Shape)
+	var limits, maxima [lossHistoryCount]float32
+	errors := plane.Plane{Width: side, Height: side, Values: blurred.Values}
+	cells := errors.MultiplyValues(errors).Resize(side/cellSize, side/cellSize).Blur(windowSigma)
+	for cell, square := range cells.Values {
+		history := e.getHistoryIndex(cell%cells.Width*cellSize+cellSize/2, cell/cells.Width*cellSize+cellSize/2)
+		if limits[history] == 0 {
+			limits[history] = s.lossHistories[history].computeLimit(e.pairIndex, s.pairs.GetCount())
 		}
-		for history, loss := range maxima {
-			if loss > 0 {
-				r.lossHistories[history].addLoss(pairIndex, loss)
-			}
-		}
-		repeatCells(mask.Values[image*side*side:][:side*side], side, cells)
+		loss := max(minLoss, square*s.toneWeight)
+		maxima[history], cells.Values[cell] = max(maxima[history], loss), plane.ConvertBool(loss <= limits[history])
 	}
-	return r.tape.Multiply(residuals, mask)
+	for history, loss := range maxima {
+		if loss > 0 {
+			s.regionLosses = append(s.regionLosses, regionLoss{history, e.pairIndex, loss})
+		}
+	}
+	repeatCells(mask.Values, side, cells)
+	return s.tape.Multiply(residuals, mask)
+}
+
+// regionLoss is the largest local tone loss of one crop in the region with the given index in run.lossHistories.
+type regionLoss struct {
+	historyIndex, pairIndex int
+	loss                    float32
+}
+
+func (s *shard) mergeRegionLosses() {
+	for _, measured := range s.regionLosses {
+		s.lossHistories[measured.historyIndex].addLoss(measured.pairIndex, measured.loss)
+	}
+	s.regionLosses = s.regionLosses[:0]
 }
 
 // repeatCells enlarges cells to side×side pixels. Interpolation would leave a gradient in a masked cell.
@@ -90,10 +107,10 @@ func repeatCells(pixels []float32, side int, cells plane.Plane) {
 	}
 }
 
-// getHistoryIndex returns the index in run.lossHistories of pixel (x, y) of one crop.
-func (c inputs) getHistoryIndex(image, x, y int) int {
-	region := layout.GetRegion(c.positions.Values[c.positions.GetOffset(image, y/unet.BlockSize, x/unet.BlockSize):])
-	if isOnGarment := c.photos.Values[c.photos.GetOffset(image, y, x)] > 0; isOnGarment {
+// getHistoryIndex returns the index in run.lossHistories of pixel (x, y).
+func (c inputs) getHistoryIndex(x, y int) int {
+	region := layout.GetRegion(c.positions.Values[c.positions.GetOffset(0, y/unet.BlockSize, x/unet.BlockSize):])
+	if isOnGarment := c.photos.Values[c.photos.GetOffset(0, y, x)] > 0; isOnGarment {
 		return region
 	}
 	return layout.RegionCount + region

@@ -32,16 +32,17 @@ func TestOnlyAResidualThatTenOtherPairsReachedHasAGradient(t *testing.T) {
 	r, err := newRun(phototest.DrawPairs(1, 2*pairCount, size, 1, false), Options{HasLayout: true})
 	require.NoError(t, err)
 	r.scaleToneLoss()
-	prepared := r.live.Prepare(r.pairs.GetPhoto(0))
+	prepared, s := r.live.Prepare(r.pairs.GetPhoto(0)), newTestShard(r)
 	computeMaxGradient := func(pairIndex int, residual float32) float32 {
-		r.tape.Reset()
-		b := batch{inputs: r.live.newInputs(&r.tape, 1, size), pairIndices: []int{pairIndex}}
-		b.loadCrop(0, prepared, size, 0, 0)
-		residuals := r.tape.NewVariable(nn.NewShape(1, size, size, 1))
+		s.tape.Reset()
+		b := example{inputs: r.live.newInputs(s.tape, size), crop: crop{pairIndex: pairIndex}}
+		b.loadCrop(prepared, size, 0, 0)
+		residuals := s.tape.NewVariable(nn.NewShape(1, size, size, 1))
 		copy(residuals.Values, slices.Repeat([]float32{residual}, size*size))
-		r.tape.AddSquaredError(r.maskRareResiduals(residuals, b), nil, 1)
-		r.tape.Backpropagate()
-		return slices.Max(r.tape.GetGradients(residuals))
+		s.tape.AddSquaredError(s.maskRareResiduals(residuals, b), nil, 1)
+		s.tape.Backpropagate()
+		s.mergeRegionLosses()
+		return slices.Max(s.tape.GetGradients(residuals))
 	}
 	// No pair with a small residual has shown the regions, and the ten pairs are sampled repeatedly.
 	for cropIndex := range 2 * historyLength {

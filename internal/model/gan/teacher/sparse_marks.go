@@ -26,17 +26,17 @@ func (r *run) measureSparseShare() float32 {
 	if !r.options.HasLayout {
 		return 0
 	}
-	return float32((1 - r.getTracing().share) * computeRamp(r.measureBlankShare(), filledBlankShare, sparseBlankShare))
+	return float32((1 - r.tracing.share) * computeRamp(r.measureBlankShare(), filledBlankShare, sparseBlankShare))
 }
 
 // widenToneLoss moves the weight of the tone loss inside the garment to a wider blur, by r.sparseShare, and returns the residuals
 // for the narrow one. Under the narrow blur, blank paper is nearer to sparse marks than other marks of the same density are.
-func (r *run) widenToneLoss(residuals, interior *nn.Tensor) *nn.Tensor {
+func (s *shard) widenToneLoss(residuals, interior *nn.Tensor) *nn.Tensor {
 	const wideSigma, wideWeight, narrowReduction = 4, 3, 0.45 // wideSigma is in pixels at size 128.
-	if r.sparseShare == 0 {
+	if s.sparseShare == 0 {
 		return residuals
 	}
-	inner := r.tape.Multiply(residuals, interior)
-	r.tape.AddSquaredError(r.tape.Blur(inner, nn.NewGaussianTaps(wideSigma*r.getScale())), nil, wideWeight*r.sparseShare*r.toneWeight)
-	return r.tape.Combine(residuals, 1, inner, -narrowReduction*r.sparseShare)
+	inner := s.tape.Multiply(residuals, interior)
+	s.tape.AddSquaredError(s.tape.Blur(inner, nn.NewGaussianTaps(wideSigma*s.getScale())), nil, wideWeight*s.sparseShare*s.toneWeight)
+	return s.tape.Combine(residuals, 1, inner, -narrowReduction*s.sparseShare)
 }

@@ -8,79 +8,52 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
-// shardCount divides batchSize. A step always has these shards, so its result does not depend on the number of threads. Two cost no
-// more CPU time than one, and four 15% more.
-const shardCount = 2
+// A step trains on shardCount crops of cropSize pixels. It always has these shards, so its result does not depend on the number of threads.
+const shardCount, cropSize = 4, 64
 
-// shard trains replicas of the networks on its part of each batch.
+// shard trains replicas of the networks on one crop. It only reads the run, so the shards of a step do not wait for each other.
 type shard struct {
+	*run
 	teacher *Teacher
-	// frozenCritic judges the teacher's sketches, and critic is trained.
-	frozenCritic, critic *critic
-	tape, criticTape     nn.Tape
-	random               *rand.Rand
-	fakes                *nn.Tensor
-	// crop is a reused buffer.
-	crop []uint8
+	// frozenCritic judges the teacher's sketches, and trainedCritic receives gradients.
+	frozenCritic, trainedCritic *critic
+	// tape and random are valid during one step.
+	tape   *nn.Tape
+	random *rand.Rand
+	// These fields hold the shard's measurements until mergeStatistics adds them to the run.
+	measuredInks [2]float32
+	lineInks     []float32
+	regionLosses []regionLoss
+	blockErrors  []blockError
+	measuredCrop cropError
+	// criticInput is a reused buffer.
+	criticInput []float32
 }
 
-// batch holds the same random crops of prepared photos, of their registered sketches and of the sketches as drawn, and the teacher's sketches.
-type batch struct {
-	inputs
-	targets, reals, fakes *nn.Tensor
-	// pairIndices holds the pair of each crop.
-	pairIndices []int
-}
-
-// createShards follows any change of which parameters are trainable.
-func (r *run) createShards() {
-	for range shardCount {
-		created := &shard{teacher: newTeacher(r.live.size, r.live.hasLayout), frozenCritic: newCritic(), critic: newCritic()}
-		r.live.ListParameters().AddReplicas(created.teacher.ListParameters())
-		r.critic.parameters.AddReplicas(created.critic.parameters)
-		r.critic.parameters.AddReplicas(created.frozenCritic.parameters)
-		created.frozenCritic.parameters.SetTrainable(false)
-		created.tape.AllowsApproximation, created.criticTape.AllowsApproximation = true, true
-		r.shards = append(r.shards, created)
-	}
-}
-
-// selectShard returns a shard's part of the values of a batch.
-func selectShard(values []float32, index int) []float32 {
-	return values[index*len(values)/shardCount:][:len(values)/shardCount]
-}
-
-// wrapShard returns a shard's part of a batch as a constant of tape, or nil if whole is nil.
-func wrapShard(tape *nn.Tape, whole *nn.Tensor, index int) *nn.Tensor {
-	if whole == nil {
-		return nil
-	}
-	shape := whole.Shape
-	shape.BatchSize /= shardCount
-	return tape.WrapValues(shape, selectShard(whole.Values, index))
+// newShard follows any change of which parameters are trainable.
+func (r *run) newShard() *shard {
+	s := &shard{run: r, teacher: newTeacher(r.live.size, r.live.hasLayout), frozenCritic: newCritic(), trainedCritic: newCritic()}
+	r.live.ListParameters().AddReplicas(s.teacher.ListParameters())
+	r.critic.parameters.AddReplicas(s.trainedCritic.parameters)
+	r.critic.parameters.AddReplicas(s.frozenCritic.parameters)
+	s.frozenCritic.parameters.SetTrainable(false)
+	return s
 }
 
 // trainStep updates the generator, the critic and the moving average once.
 func (r *run) trainStep(team *training.Team) {
-	r.tape.Reset()
-	b := batch{inputs: r.live.newInputs(&r.tape, batchSize, min(cropSize, r.pairs.Size)), pairIndices: make([]int, batchSize)}
-	shape := b.photos.WithChannels(1)
-	b.targets, b.reals, b.fakes = r.tape.NewInput(shape), r.tape.NewInput(shape), r.tape.NewVariable(shape)
-	gradients := r.tape.GetGradients(b.fakes)
-	team.Run(shardCount, func(index int) { r.generateShard(index, b) })
-	team.Run(1+shardCount, func(index int) {
-		if index == 0 {
-			r.addToneLosses(b)
-		} else {
-			r.shards[index-1].addCriticGradients(index-1, b)
-		}
+	team.Run(len(r.shards), func(index int) { r.shards[index].addGradients(index) })
+	r.optimizer.ApplyStepInParallel(unet.ComputeRateFactor(r.stepIndex, r.plan.stepCount), func(count int, update func(index int)) {
+		team.Run(1+count, func(index int) {
+			if index > 0 {
+				update(index - 1)
+				return
+			}
+			for _, s := range r.shards {
+				s.mergeStatistics()
+			}
+		})
 	})
-	team.Run(shardCount, func(index int) {
-		s := r.shards[index]
-		nn.AddScaledValues(s.tape.GetGradients(s.fakes), selectShard(gradients, index), 1)
-		s.tape.Backpropagate()
-	})
-	r.optimizer.ApplyStepInParallel(unet.ComputeRateFactor(r.stepIndex, r.plan.stepCount), team.Run)
 	r.stepIndex++
 	rate, averages := min(1, max(averagingRate, 8/float32(r.stepIndex))), r.average.ListParameters()
 	for index, parameter := range r.live.ListParameters() {
@@ -88,45 +61,39 @@ func (r *run) trainStep(team *training.Team) {
 	}
 }
 
-// generateShard fills a shard's part of b, and adds the generator's adversarial loss.
-func (r *run) generateShard(index int, b batch) {
-	s, count := r.shards[index], batchSize/shardCount
-	s.random = rand.New(rand.NewPCG(r.options.Seed, uint64(r.stepIndex*shardCount+index)+1))
+// addGradients adds the gradients of all losses on the shard's crop to its replicas. The optimizer normalizes their sum.
+func (s *shard) addGradients(index int) {
+	// A thread that runs several shards gets the same tape, whose memory is then in its caches.
+	s.tape, s.random = nn.AcquireTape(), rand.New(rand.NewPCG(s.options.Seed, uint64(s.stepIndex*shardCount+index)+1))
+	defer nn.ReleaseTape(s.tape)
 	s.tape.Reset()
-	for image := index * count; image < (index+1)*count; image++ {
-		r.sampleCrop(b, image, s)
-	}
-	crops := inputs{wrapShard(&s.tape, b.photos, index), wrapShard(&s.tape, b.positions, index)}
-	s.fakes = s.teacher.generateSketches(&s.tape, crops, r.matchTileOffsets(wrapShard(&s.tape, b.targets, index), s.random), s.random)
-	copy(selectShard(b.fakes.Values, index), s.fakes.Values)
+	s.tape.AllowsApproximation = true
+	e := s.sampleExample()
+	nn.Parameters{s.teacher.tile}.SetTrainable(!s.isTileFixed && s.stepIndex%s.plan.tileInterval == 0)
+	fakes := s.teacher.generateSketches(s.tape, e.inputs, s.matchTileOffsets(e.targets, s.random), s.random)
+	s.addToneLosses(e, fakes)
 	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
-	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {
-		s.frozenCritic.addLoss(&s.tape, s.fakes, 1, ramp*adversarialWeight/shardCount, s.random)
+	if ramp := min(1, 10*float32(s.stepIndex)/float32(s.plan.stepCount)-0.5); ramp > 0 {
+		s.frozenCritic.addLoss(s.tape, fakes, 0, ramp*adversarialWeight, s.random)
 	}
+	s.tape.Backpropagate()
+	s.addCriticGradients(fakes, e.reals)
 }
 
-// maxCropRetryCount leaves a few crops of the backdrop, from which the teacher learns blank paper and marks beside the garment.
-const maxCropRetryCount = 3
-
-func (r *run) sampleCrop(b batch, image int, s *shard) {
-	size, side, random := r.pairs.Size, b.photos.Width, s.random
-	index, top, left := random.IntN(len(r.registered)), random.IntN(size-side+1), random.IntN(size-side+1)
-	for retry := 0; r.options.HasLayout && retry < maxCropRetryCount && r.prepared[index].isBackdrop(top, left, side); retry++ {
-		top, left = random.IntN(size-side+1), random.IntN(size-side+1)
-	}
-	b.pairIndices[image], s.crop = index, r.prepared[index].expandCrop(s.crop, top, left, side)
-	b.loadCrop(image, s.crop, side, 0, 0)
-	for y := range side {
-		start := (top+y)*size + left
-		convertInk(b.targets.Values[b.targets.GetOffset(image, y, 0):], r.registered[index][start:][:side])
-		convertInk(b.reals.Values[b.reals.GetOffset(image, y, 0):], r.pairs.GetSketch(index)[start:][:side])
-	}
+// addCriticGradients takes the same crops of generated and real sketches. With other crops, or fewer, a wash gets a grain.
+func (s *shard) addCriticGradients(fakes, reals *nn.Tensor) {
+	shape, fakeCount := fakes.Shape, fakes.BatchSize
+	shape.BatchSize, s.criticInput = 2*fakeCount, append(append(s.criticInput[:0], fakes.Values...), reals.Values...)
+	s.tape.Reset() // The critic then uses memory that is in the caches.
+	s.trainedCritic.addLoss(s.tape, s.tape.WrapValues(shape, s.criticInput), fakeCount, 1, s.random)
+	s.tape.Backpropagate()
 }
 
-func (s *shard) addCriticGradients(index int, b batch) {
-	for label, sketches := range []*nn.Tensor{b.fakes, b.reals} {
-		s.criticTape.Reset()
-		s.critic.addLoss(&s.criticTape, wrapShard(&s.criticTape, sketches, index), float32(label), 1.0/shardCount, s.random)
-		s.criticTape.Backpropagate()
-	}
+// mergeStatistics adds the shard's measurements to the run.
+func (s *shard) mergeStatistics() {
+	s.mergeInkMeans()
+	s.mergeLineInks()
+	s.mergeRegionLosses()
+	s.mergeBlockErrors()
+	s.cropErrors.AddError(s.measuredCrop.cell, s.measuredCrop.loss)
 }

@@ -113,11 +113,16 @@ func (t *Teacher) Approximate() *Teacher {
 
 // Draw returns the ink for the result of Prepare. seed selects the random texture.
 func (t *Teacher) Draw(prepared []uint8, seed uint64) []uint8 {
+	return t.drawInputs(seed, func(photo inputs) { photo.loadCrop(prepared, t.size, 0, 0) })
+}
+
+// drawInputs is Draw for the photo that loadPhoto sets.
+func (t *Teacher) drawInputs(seed uint64, loadPhoto func(inputs)) []uint8 {
 	tape := nn.AcquireTape()
 	defer nn.ReleaseTape(tape)
 	tape.AllowsApproximation = t.isApproximate
-	photo := t.newInputs(tape, 1, t.size)
-	photo.loadCrop(0, prepared, t.size, 0, 0)
+	photo := t.newInputs(tape, t.size)
+	loadPhoto(photo)
 	ink := t.generateSketches(tape, photo, nil, rand.New(rand.NewPCG(seed, 0)))
 	return plane.EncodeBytes(plane.Plane{Width: t.size, Height: t.size, Values: ink.Values})
 }
@@ -141,11 +146,13 @@ func (t *Teacher) sampleTexture(tape *nn.Tape, blocks *nn.Tensor, offsets []int,
 		offsets = append(offsets, random.IntN(tileSize*tileSize))
 	}
 	visitGarmentBlocks := func(visit func(textureIndex, tileIndex int, mask float32)) {
-		for pixel := range blocks.CountPixels() {
-			if mask := blocks.Values[pixel*blocks.ChannelCount]; mask > 0 {
-				row, offset := pixel/blocks.Width%blocks.Height, offsets[pixel/(blocks.Width*blocks.Height)]
-				tileIndex := t.tile.GetOffset(0, (row+offset/tileSize)%tileSize, (pixel%blocks.Width+offset)%tileSize)
-				visit(pixel*channelCount, tileIndex, mask)
+		for row := range blocks.BatchSize * blocks.Height {
+			offset := offsets[row/blocks.Height]
+			tileRow := t.tile.GetOffset(0, (row%blocks.Height+offset/tileSize)%tileSize, 0)
+			for x := range blocks.Width {
+				if pixel := row*blocks.Width + x; blocks.Values[pixel*blocks.ChannelCount] > 0 {
+					visit(pixel*channelCount, tileRow+(x+offset)%tileSize*tileChannelCount, blocks.Values[pixel*blocks.ChannelCount])
+				}
 			}
 		}
 	}

@@ -17,6 +17,8 @@ import (
 
 const testSize = 48
 
+func newTestShard(r *run) *shard { return &shard{run: r, tape: new(nn.Tape)} }
+
 func trainTeacher(t *testing.T, pairs *dataset.Pairs, options Options) *Teacher {
 	trained, err := Train(t.Context(), pairs, options)
 	require.NoError(t, err)
@@ -160,7 +162,7 @@ func TestTileStartsFromTheFundamentalOfWideStripesInTheirPhase(t *testing.T) {
 	r, err := newRun(pairs, Options{})
 	require.NoError(t, err)
 	require.Equal(t, wave{0, tilePeriod / period}, r.waves[0])
-	targets := r.tape.NewInput(nn.NewShape(pairs.GetCount(), testSize, testSize, 1))
+	targets := new(nn.Tape).NewInput(nn.NewShape(pairs.GetCount(), testSize, testSize, 1))
 	convertInk(targets.Values, pairs.Sketches)
 	offsets := r.matchTileOffsets(targets, rand.New(rand.NewPCG(1, 1)))
 	require.Len(t, offsets, pairs.GetCount())

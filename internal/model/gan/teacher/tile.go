@@ -207,17 +207,17 @@ func (r *run) hasFixedTile() bool {
 
 // removeWaves filters the wide hatches of freehand sketches out of residuals. Registration bends and stretches them, so no offset
 // of the tile matches their phase, and the tone loss would prefer gray or blank paper to lines.
-func (r *run) removeWaves(residuals *nn.Tensor) *nn.Tensor {
+func (s *shard) removeWaves(residuals *nn.Tensor) *nn.Tensor {
 	// The tone loss does not see a finer hatch. The window also removes periods that differ by a third.
 	const maxCycleCount, windowPeriods = 7, 0.45
-	if len(r.warps) == 0 || !r.options.HasLayout {
+	if len(s.warps) == 0 || !s.options.HasLayout {
 		return residuals
 	}
-	tape, cosines := &r.tape, [tilePeriod]float32{}
+	tape, cosines := s.tape, [tilePeriod]float32{}
 	for phase := range cosines {
 		cosines[phase] = float32(real(computePhasor(phase)))
 	}
-	for _, pattern := range r.waves {
+	for _, pattern := range s.waves {
 		if pattern.countCycles() > maxCycleCount {
 			continue
 		}

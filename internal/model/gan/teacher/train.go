@@ -8,11 +8,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/model/gan/groups"
+	"github.com/sketchmix/sketchmix/internal/model/gan/layout"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model/gan/proportion"
 	"github.com/sketchmix/sketchmix/internal/model/gan/registration"
@@ -47,24 +47,6 @@ type Result struct {
 	Proportions proportion.Parameters
 }
 
-// plan is the amount of work of a run.
-type plan struct {
-	stepCount int
-	// maxPairCount bounds the pairs that are prepared and registered. It is at least dataset.MinPairCount.
-	maxPairCount int
-	// refinementCount is the number of times that the pairs are registered again, by the teacher's own sketches.
-	refinementCount int
-}
-
-var (
-	firstPlan = plan{stepCount: 9000, maxPairCount: 768, refinementCount: 2}
-	// updatePlan starts from Options.Previous.
-	updatePlan = plan{stepCount: 1000, maxPairCount: 384, refinementCount: 1}
-)
-
-// maxStepsPerPair shortens the training on a small data set, whose style distance more steps do not lower.
-const maxStepsPerPair = 30
-
 // refinementDivisor is the number of steps of a run per step between two refinements.
 const refinementDivisor = 6
 
@@ -79,6 +61,7 @@ type run struct {
 	testPairs *dataset.Pairs
 	// startDigest identifies the weights from which the run started.
 	startDigest [sha256.Size]byte
+	pairsDigest []byte
 
 	// These fields are in a checkpoint. warps is empty if the pairs are aligned.
 	stepIndex     int
@@ -88,24 +71,30 @@ type run struct {
 	warps         []registration.Warp
 	// inkMeans holds the running means of the ink inside the garments, in the targets and in the teacher's sketches.
 	inkMeans [2]float32
+	// typicalLineInk is the state of limitRewards.
+	typicalLineInk [1]float32
 	// lossHistories is the state of maskRareResiduals. It is empty without options.HasLayout.
 	lossHistories []lossHistory
 	// meanErrors is the state of amplifyMeanErrors. It is empty without options.HasLayout.
 	meanErrors []float32
+	// cropErrors is the state of selectCrop.
+	cropErrors layout.ErrorGrid
 
 	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
 	prepared   []compactPhoto
 	registered [][]uint8
+	// regions is the state of decodeRegion.
+	regions [][]uint8
 	// waves are the periodic patterns of the sketches, and hasHatch is set if one is distinct.
 	waves    []wave
 	hasHatch bool
 	// toneTaps blurs the tone loss. fineTaps minus ridgeTaps is a band-pass filter for lines, and coarseTaps blurs the mask.
 	toneTaps, fineTaps, ridgeTaps, coarseTaps []float32
 	toneWeight, edgeWeight                    float32
-	// getTracing caches measureTracing, and sparseShare is the result of measureSparseShare.
-	getTracing  func() tracing
+	// tracing and sparseShare are the results of measureTracing and measureSparseShare.
+	tracing     tracing
 	sparseShare float32
-	tape        nn.Tape
+	isTileFixed bool
 	shards      []*shard
 }
 
@@ -170,6 +159,9 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 	} else {
 		err = r.analyzePairs(ctx)
 	}
+	if err == nil {
+		err = r.measureTracing(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -177,8 +169,11 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 	r.scaleEdgeReward()
 	r.sharpenEdgeReward()
 	r.sparseShare = r.measureSparseShare()
-	nn.Parameters{r.live.tile}.SetTrainable(!r.hasFixedTile())
-	r.createShards()
+	r.isTileFixed = r.hasFixedTile()
+	nn.Parameters{r.live.tile}.SetTrainable(!r.isTileFixed)
+	for range shardCount {
+		r.shards = append(r.shards, r.newShard())
+	}
 	interval := r.plan.stepCount/refinementDivisor + 1
 	for refinement := 1; refinement <= r.plan.refinementCount; refinement++ {
 		// A checkpoint of the step at which a refinement is due follows that refinement.
@@ -222,15 +217,14 @@ func (r *run) trainSteps(ctx context.Context, end int) (err error) {
 }
 
 func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
-	r := &run{options: options, plan: firstPlan, optimizer: nn.NewOptimizer(0.6, 0.99)}
+	r := &run{options: options, plan: selectPlan(options.HasLayout, false)}
 	start, err := New(pairs.Size, options.HasLayout)
 	if err != nil {
 		return nil, err
 	}
-	r.tape.AllowsApproximation, r.getTracing = true, sync.OnceValue(r.measureTracing)
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	if start.hasInputsOf(options.Previous) {
-		start, r.plan = options.Previous, updatePlan
+		start, r.plan = options.Previous, selectPlan(options.HasLayout, true)
 	} else {
 		start.network.Initialize(random)
 		if start.hasLayout {
@@ -241,11 +235,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 		}
 	}
 	r.pairs, r.testPairs = splitPairs(pairs, r.plan.maxPairCount)
-	maxStepCount := min(firstPlan.stepCount, maxStepsPerPair*r.pairs.GetCount())
-	if options.HasLayout && pairs.Size > 2*cropSize { // sampleCrop then skips a third of the crops. See journal/teacher.md.
-		maxStepCount = maxStepCount * 2 / 3
-	}
-	r.plan.stepCount = cmp.Or(options.StepCount, min(r.plan.stepCount, maxStepCount))
+	r.limitStepCount()
 	r.startDigest = sha256.Sum256(start.Encode())
 	for _, clone := range []**Teacher{&r.live, &r.average} {
 		if *clone, err = Decode(start.Encode()); err != nil {
@@ -255,15 +245,16 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	if r.waves, r.hasHatch = r.findWaves(); start != options.Previous {
 		r.initializeTile(random)
 	}
-	r.live.network.AddToOptimizer(r.optimizer, generatorRate, generatorRate/5)
-	r.optimizer.AddAdam(tileRate, r.live.tile)
+	r.optimizer = nn.NewOptimizer(r.plan.momentum, 0.99)
+	r.live.network.AddToOptimizer(r.optimizer, r.plan.generatorRate, r.plan.generatorRate/5)
+	r.optimizer.AddAdam(r.plan.tileRate, r.live.tile)
 	if options.HasLayout {
 		gridSize := getErrorGridSize(pairs.Size)
 		r.lossHistories, r.meanErrors = make([]lossHistory, lossHistoryCount), make([]float32, gridSize*gridSize)
-		r.optimizer.AddMuon(generatorRate, r.live.position.Kernel)
+		r.optimizer.AddMuon(r.plan.positionRate, r.live.position.Kernel)
 	}
 	r.critic = newCritic()
-	r.critic.startTraining(random, r.optimizer)
+	r.critic.startTraining(random, r.optimizer, r.plan.criticRate)
 	return r, nil
 }
 
