@@ -41,9 +41,7 @@ func AppendPlanes(prepared []uint8, size int) []uint8 {
 	planes, extended := plane.EncodeBytes(ComputePlanes(mask)...), make([]uint8, size*size*(channelCount+PlaneCount))
 	for index := range mask.Values {
 		pixel := extended[index*(channelCount+PlaneCount):]
-		for channel, value := range prepared[index*channelCount:][:channelCount] {
-			pixel[channel] = value
-		}
+		copy(pixel, prepared[index*channelCount:][:channelCount])
 		*(*[PlaneCount]uint8)(pixel[channelCount:]) = [PlaneCount]uint8(planes[index*PlaneCount:])
 	}
 	return extended
