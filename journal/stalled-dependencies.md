@@ -26,7 +26,7 @@ A closed reader was a second case: Go exits on `SIGPIPE` for descriptors 1 and 2
 
 Every call already tolerated a late duplicate, because an attempt's outcome can be unknown. The delay grows with the request's size,
 and no attempt starts while a response arrives, so large transfers use one node. A node that stalls in the middle of a backup's stream
-still delays that command.
+is [left after 30 s](bugs/stalled-backup-and-unlimited-downloads.md).
 
 ## Hooks
 

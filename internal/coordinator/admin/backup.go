@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -23,8 +24,17 @@ func (c *Client) WriteBackup(ctx context.Context, path string) error {
 	var outputMutex sync.Mutex // guards the output and the two variables below
 	var hasEnded bool
 	var outputErr error // a failure that another node cannot repair
+	var stalledURL atomic.Value
 	_, err := nodepool.CallAnyNode(ctx, c.pool, 0, func(ctx context.Context, url string) (*struct{}, error) {
-		service := apiv1connect.NewAdminServiceClient(c.pool.HTTPClient, url)
+		if stalledURL.CompareAndSwap(url, "") { // The other nodes come first.
+			return nil, newStallError()
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		service := apiv1connect.NewAdminServiceClient(stallDetector{c.pool.HTTPClient, func() {
+			stalledURL.Store(url)
+			cancel()
+		}}, url)
 		stream, err := service.GetBackup(ctx, connect.NewRequest(&apiv1.GetBackupRequest{}))
 		if err != nil {
 			return nil, err
@@ -44,6 +54,9 @@ func (c *Client) WriteBackup(ctx context.Context, path string) error {
 				if _, err := writer.Write(stream.Msg().GetData()); err != nil {
 					return err
 				}
+			}
+			if stream.Err() != nil && stalledURL.Load() == url {
+				return newStallError()
 			}
 			return stream.Err()
 		})

@@ -28,9 +28,9 @@ const (
 
 // callRates limits the kinds separately, so that a studio's reads, uploads or requests for mixes cannot delay its own withdrawal.
 type callRates struct {
-	reads, sessions          *readRate
-	commands, consentChanges *costRate
-	uploads                  *uploadRate
+	reads, sessions                     *readRate
+	commands, consentChanges, downloads *costRate
+	uploads                             *uploadRate
 }
 
 func newCallRates() *callRates {
@@ -39,6 +39,7 @@ func newCallRates() *callRates {
 		sessions:       &readRate{costRate: newCostRate("new sessions", readBurstBytes)},
 		commands:       newCostRate("commands", writeBurstBytes),
 		consentChanges: newCostRate("changes of its consent", writeBurstBytes),
+		downloads:      newCostRate("downloads", readBurstBytes),
 		uploads:        &uploadRate{costRate: newCostRate("uploads that add no delta to a round", writeBurstBytes)},
 	}
 }
@@ -68,6 +69,15 @@ func (r *costRate) admitCost(ctx context.Context, costBytes int) *apiv1.Refusal 
 
 func (r *costRate) refuseAfterDelay(ctx context.Context) *apiv1.Refusal {
 	_ = clock.Sleep(ctx, maxRateDelay)
+	return r.newRefusal()
+}
+
+// isExceeded reports whether the studio owes more than the calls that wait in admitCost can.
+func (r *costRate) isExceeded() bool {
+	return r.limiter.Tokens() < -costBytesPerSecond*maxRateDelay.Seconds()
+}
+
+func (r *costRate) newRefusal() *apiv1.Refusal {
 	return newOverloadRefusal("the studio has exceeded its limit for %s: %d per second, and fewer if they are large", r.kind, callsPerSecond)
 }
 
@@ -119,7 +129,7 @@ func (r *readRate) admitRead(ctx context.Context, waitLinearizable func() error,
 // runCharged calls read for a request that has been admitted, unless other reads have exceeded the rate meanwhile.
 func (r *readRate) runCharged(ctx context.Context, read func() (lockTime time.Duration, err error)) error {
 	r.mutex.Lock()
-	if r.limiter.Tokens() < -costBytesPerSecond*maxRateDelay.Seconds() { // The calls that wait in admitCost owe less.
+	if r.isExceeded() {
 		r.mutex.Unlock()
 		return r.refuseAfterDelay(ctx)
 	}

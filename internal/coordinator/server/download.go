@@ -21,6 +21,8 @@ const (
 	modelChunkBytes = 32 << 10
 	// maxDownloadReadCount is small, because the read of a model holds up to three copies of 64 MiB.
 	maxDownloadReadCount = 4
+	// downloadBytesPerCostByte allows a studio 64 MB per second. A read holds the state's lock, also if the client then takes none of it.
+	downloadBytesPerCostByte = 64
 )
 
 // splitMessage returns the chunks of message that follow held, or all of them if held is a part of another message.
@@ -45,11 +47,17 @@ func splitMessage(
 func (s *Server) readDownload(
 	ctx context.Context, response proto.Message, read func(*state.Machine, kv.Reader) error,
 ) (func(), error) {
+	owner := getCall(ctx).studio
+	if refusal := owner.rates.downloads.admitCost(ctx, 0); refusal != nil {
+		return nil, refusal
+	}
 	if err := s.downloadReadSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.downloadReadSlots.Release(1)
-	owner := getCall(ctx).studio
+	if owner.rates.downloads.isExceeded() { // Concurrent calls are admitted before the first is charged.
+		return nil, owner.rates.downloads.newRefusal()
+	}
 	if refusal := s.downloadPool.reserveBytes(owner, 0); refusal != nil {
 		return nil, refusal
 	}
@@ -58,6 +66,7 @@ func (s *Server) readDownload(
 		return nil, err
 	}
 	sizeBytes := proto.Size(response)
+	owner.rates.downloads.chargeCost(sizeBytes / downloadBytesPerCostByte)
 	if refusal := s.downloadPool.reserveBytes(owner, sizeBytes); refusal != nil {
 		return nil, refusal
 	}
