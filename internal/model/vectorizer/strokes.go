@@ -65,6 +65,35 @@ func (l line) splitByBackground() (parts []line) {
 	return append(parts, l.slice(start, len(l.samples)))
 }
 
+// splitIntoDashes returns the dark parts of l if it has many short, nearly blank gaps, and otherwise l. A generator leaves a trace
+// of ink between two dashes, along which the skeleton continues.
+func (l line) splitIntoDashes() (dashes []line) {
+	const minGapCount, maxGapShare, minGapSampleCount, maxSampleCountPerDash = 3, 0.25, 2, 30
+	dashContrast := l.computeQuantile(func(s *sample) float64 { return s.contrast }, 0.8)
+	start, gapCount := 0, 0
+	appendDash := func(end int) {
+		first := slices.IndexFunc(l.samples[start:end], func(s sample) bool { return s.contrast > dashContrast/2 })
+		for first >= 0 && l.samples[end-1].contrast <= dashContrast/2 {
+			end--
+		}
+		if first >= 0 && end-start-first > 1 {
+			dashes = append(dashes, l.slice(start+first, end))
+		}
+	}
+	for index, current := range l.samples {
+		if gapCount++; current.contrast > maxGapShare*dashContrast {
+			gapCount = 0
+		} else if gapCount == minGapSampleCount {
+			appendDash(index)
+			start = index
+		}
+	}
+	if appendDash(len(l.samples)); len(dashes) <= minGapCount || len(l.samples) > maxSampleCountPerDash*len(dashes) {
+		return []line{l}
+	}
+	return dashes
+}
+
 // convertToStroke chooses the width that conserves the ink of l. It returns nil if l has no ink.
 func (l line) convertToStroke() *stroke {
 	var mass, radius float64
@@ -93,8 +122,10 @@ func convertToStrokes(lines []line) (strokes []*stroke) {
 	for _, whole := range lines {
 		length := whole.points.ComputeLength()
 		var parts []line
-		for _, part := range whole.splitByBackground() {
-			parts = append(parts, part.splitByWeight()...)
+		for _, dash := range whole.splitIntoDashes() {
+			for _, part := range dash.splitByBackground() {
+				parts = append(parts, part.splitByWeight()...)
+			}
 		}
 		for _, part := range parts {
 			if converted := part.convertToStroke(); converted != nil {
