@@ -26,3 +26,14 @@ The teacher trains on the largest group, unless the photos determine the groups 
 Conditioning it on the group was considered and not built: it would use all pairs, but
 every later stage would still draw one group. A group below the minimum pair count is filled with the most similar other sketches,
 because the leakage measurement holds only from that count. Such a style can still mix two hands, and is then reported as poor (bugs/one-hand-marked-as-several.md has the exception).
+
+## A rule beside a second hand
+
+With three groups, the teacher of all pairs cannot reproduce the second hand and is rejected, and the rule was lost with it. `SelectRuleGroups` now keeps, from the largest group down, each one whose garments
+differ in color from those of all kept groups. They get a teacher before the largest group alone does, and it must pass the same test.
+
+The color is the median of the photo's middle, and its measure is the accuracy of the nearer mean. In three styles on real photos, with a fill for the darkest 40% and 20% of another hand, the rule's two groups
+had 0.85 to 0.87, and the other hand 0.55 to 0.62. The limit of 0.75 was set before.
+
+Two of them were trained at 128 pixels. One filled none of 12 new garments before, and now fills 8 of them, and parts of two more. In the other, the teacher of all pairs is accepted as before, and is marked poor.
+The first took 97 CPU-seconds instead of 82, because its second teacher has more pairs. A third is trained only if that one is rejected too.

@@ -183,3 +183,35 @@ planes is the next step.
 `fpdf` writes the PDF, and `x/image/vector` rasterizes fills. It has no strokes, and its time grows with a shape's bounding box, which
 is large for a hatch line, so strokes are covered by their distance. The PDF is not compressed, so that its provenance is in
 the first 2 KiB, where `draw` looks before it replaces a file. Its dates are fixed, so that equal requests give equal bytes.
+
+## Nodes, stripes, dashes and time
+
+Three sets have the teachers and partners of 73 new styles, half of them in blends. Many styles have thin gray seams, so these sets are harder than the earlier ones. The second and third were held out,
+except that the dashes were found in the second. The check rendered at 2 or 4 times the size instead of 8, and so without its test of sharpness.
+
+| Pass the check | Of 184 | Of 208 | Of 192 |
+|---|---|---|---|
+| Before | 165 | 178 | 164 |
+| The tones' nodes are limited to what the strokes leave of 2,450 | 169 | 184 | 166 |
+| **A line with over three short, nearly blank gaps is dashes** | 169 | 186 | 166 |
+
+That is 88% of the held-out sets, and misses the target of 95%. Three quarters of the failures are in the F-score alone. In those viewed, gray lines vary from pixel to pixel around its threshold, and a
+stroke has one ink.
+
+| Failed | Result |
+|---|---|
+| Correct each stroke's ink and width by its rendering, twice | No more pass. The error falls by 0.004, and the lines lose 3% of their ink. |
+| Also try thin strokes 15% and 40% darker, at the same mass | 1 more of 392, for two more renderings |
+| Skip the second attempt if its tones hardly differ | It runs for half of the sketches and is kept for a fifth of those, but only 7 of the 72 useless ones have similar tones. |
+
+A texture now counts as lost from a range of 0.06 instead of 0.14, which keeps stripes with 20% contrast at periods of 2 to 4 pixels. It changes none of the first set.
+
+| CPU time per sketch, of 372, run at once on a loaded machine | ms |
+|---|---|
+| Release 2f407166 | 27, 29, 26 |
+| Before | 46, 49, 54 |
+| After | 44, 39, 43 |
+
+That wins back a third of the loss. Contours are traced once for all fits, a fit stops at the node limit, and flat tones are rejected as pixels before they are fitted, which took the tones
+from 17% of the profile to 10%. Both attempts share the silhouette, and the largest planes are pooled. Thinning without branches gained nothing that the profile shows. The rest is the second attempt, and skipping it by
+any rule that was tried loses sketches that it corrects.

@@ -166,3 +166,37 @@ On 68 trainings, the six fills that had 0.84 to 1.06 for that reason now have 0.
 with a soft edge from a shortened training, fell from 1.54 to 0.94, because its narrow ends left the interior. Dilating the mask by a pixel closed narrow slits and made a new false mark.
 
 This was no blind test. Plain outlines, which a tester also saw marked, had at most 0.58 in 9 full trainings before the change. A wavy line that is drawn as a zigzag has 0.98, and is still missed.
+
+## Fourth design: templates
+
+52 new styles on real photos, with about 155 pairs each, were model-labelled from sheets before any score was seen. The third design marked 16 of 20 wrong ones and 1 of 28 good
+ones. It missed topstitching, rings, a wavy hem line and gray blots, all among traced seams. The patch features are energies by direction, and a tangle of seams has those of any mark.
+
+A mark differs from seams by repeating its shape. `templates.go` takes 96 windows in which drawings differ from their sketches, and matches each by normalized correlation in 24 pairs. Twice, it keeps
+the best and replaces each by the mean of its matches, in which the crossing seams cancel. The other 24 pairs then give the gap: the variance that a template explains in the median
+drawing, less that in the median sketch. The second design's search in raw pixels had neither the paired proposals nor the averaging.
+
+| Step, on those 52 styles and three of people's shoes | Effect on the gap |
+|---|---|
+| Windows of 9 and 15 pixels at size 128 | Rings have 0.47, and good styles up to 0.3 |
+| Replace the outline by the interior's mean, and add 13 pixels at size 256 | Topstitching 0.33, a zipper 0.36, the hem line 0.43 |
+| The exact outside of a closed outline, and a floor of 0.45 under the sketches' share | An even fill had 0.73 from the remains of its outline in slits, and now passes |
+| Drop the window of 15 | It found nothing more, and gave a well-drawn cross-hatch 0.41 |
+| Omit straight templates | People's shoes fall from up to 1.2 times the limit to 0.55. Their teachers do smudge inner lines, so this is a choice: it would mark most hand-drawn styles. |
+
+Templates find nearly all that the patch search found, so its limit rose from 0.075 to 0.09. Good styles had reached 0.95 of the old one. The false mark, a cross-hatch with too little
+"regular pattern", remains. Enlarged, its teacher has faint streaks where the phase jumps, so no limit was changed for it.
+
+### Blind test
+
+24 more styles on other photos were written during the tuning, and labelled after the rule was fixed and before any score was seen. Their wrong ones were meant to be hard: all have marks among seams.
+
+| Label | Third design | With templates | Missed |
+|---|---|---|---|
+| Wrong | 3 of 9 marked | 7 of 9 | Gray blots 0.91, and topstitching along a bent outline 0.73 |
+| Good | 0 of 15 | 0 of 15, up to 0.89 | |
+
+The ten styles of the real-photo peak, and a tester's outline and two fills on drawn shirts, have at most 0.78. The goal of no error is still missed: blots have no repeated shape, and a template does not rotate.
+
+**Cost.** Each of the two comparisons of a one-time training takes 0.2 to 0.7 CPU-seconds more, on a loaded machine, of about 50 for the training. A requester does none of this work.
+Stored verdicts stay until their styles are trained again.

@@ -26,7 +26,7 @@ Now 42 of 42 are filled, in the own style and in a partner's. These are the kept
 
 **Cost.** A color style of several hands trains two teachers, in each update too. Two designers who divide the garments by tone now count as one rule.
 
-**Open.** A rule is still lost beside a second hand (`TestTeacherKeepsARuleBesideASecondHand` is the expected failure), and if it depends on the garment's shape.
+**Open.** A rule is still lost if it depends on the garment's shape. One by color is now [kept beside a second hand](../style-groups.md#a-rule-beside-a-second-hand) (`TestTeacherKeepsARuleBesideASecondHand`).
 The gray models are unchanged: they keep the backdrop, so a teacher might tell two designers apart by their cameras. That was not measured.
 
 **Tests.** `TestTeacherKeepsARuleThatFormsLargeGroups`, `TestTeacherOfTwoHandsIsThatOfTheLargerOneFromAnyCheckpoint`.

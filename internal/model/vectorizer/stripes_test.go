@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // checkStripeContrast returns an error unless dark stripes with lighter gaps of 1 pixel keep over a third of their contrast after tracing.
@@ -37,4 +39,9 @@ func TestFaintFineStripesStayStripes(t *testing.T) {
 	for _, period := range []int{2, 3, 4} {
 		require.NoError(t, checkStripeContrast(period, 190))
 	}
+}
+
+func TestFaintGapsBetweenWideStripesStayVisible(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "fine-stripes", checkStripeContrast(5, 190))
 }
