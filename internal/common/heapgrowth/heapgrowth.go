@@ -13,7 +13,7 @@ import (
 const minPercent, maxPercent = 15, 100
 
 // Limit lets the heap grow by growthBytes between two collections, within minPercent and maxPercent of its live size, unless GOGC or
-// GOMEMLIMIT is set. Call it once.
+// GOMEMLIMIT is set. A collection's cost follows the memory with pointers, so half of that replaces a smaller growthBytes. Call it once.
 func Limit(growthBytes uint64) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		adjustCollector(growthBytes, maxPercent)
@@ -25,9 +25,10 @@ func computePercent(growthBytes, liveBytes uint64) int {
 	return int(min(max(20*growthBytes/(liveBytes+1)*5, minPercent), maxPercent))
 }
 
-func adjustCollector(growthBytes uint64, previousPercent int) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func adjustCollector(minGrowthBytes uint64, previousPercent int) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(samples)
+	growthBytes := max(minGrowthBytes, min(samples[0].Value.Uint64(), samples[1].Value.Uint64())/2)
 	percent := computePercent(growthBytes, samples[0].Value.Uint64())
 	if percent != previousPercent {
 		debug.SetGCPercent(percent)
@@ -39,5 +40,5 @@ func adjustCollector(growthBytes uint64, previousPercent int) {
 		debug.SetMemoryLimit(math.MaxInt64)
 	}
 	// The next collection finds the value unreachable.
-	runtime.AddCleanup(new(*byte), func(percent int) { adjustCollector(growthBytes, percent) }, percent)
+	runtime.AddCleanup(new(*byte), func(percent int) { adjustCollector(minGrowthBytes, percent) }, percent)
 }

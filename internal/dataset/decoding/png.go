@@ -12,6 +12,7 @@ import (
 	"image/png"
 	"io"
 	"math"
+	"sync"
 
 	"github.com/klauspost/compress/zlib"
 
@@ -66,6 +67,16 @@ func readPNGChunks(content []byte) (header, compressed []byte) {
 	return nil, nil
 }
 
+// zlibReaders saves the allocation of a 32 KB window, which is most of the cost of a small file.
+var zlibReaders sync.Pool
+
+func openZlibStream(compressed []byte) (io.Reader, error) {
+	if reader, isReused := zlibReaders.Get().(io.Reader); isReused {
+		return reader, reader.(zlib.Resetter).Reset(bytes.NewReader(compressed), nil)
+	}
+	return zlib.NewReader(bytes.NewReader(compressed))
+}
+
 // decodePlainPNG returns nil unless content is such a file.
 func decodePlainPNG(content []byte) rowSource {
 	const sampleBits = 8
@@ -74,8 +85,12 @@ func decodePlainPNG(content []byte) rowSource {
 		return nil
 	}
 	p := &plainPNG{width: int(binary.BigEndian.Uint32(header)), height: int(binary.BigEndian.Uint32(header[4:])), channelCount: pngChannelCounts[header[9]]}
-	samples, err := zlib.NewReader(bytes.NewReader(compressed))
-	if err != nil || min(p.width, p.height) < 1 || max(p.width, p.height) > MaxImageSidePixels || p.width*p.height > MaxImagePixels {
+	samples, err := openZlibStream(compressed)
+	if err != nil {
+		return nil
+	}
+	defer zlibReaders.Put(samples)
+	if min(p.width, p.height) < 1 || max(p.width, p.height) > MaxImageSidePixels || p.width*p.height > MaxImagePixels {
 		return nil
 	}
 	stride := p.getStride()

@@ -24,6 +24,9 @@ const Version = 5
 // Importer has the contract of ImportImage, and may run it on another machine.
 type Importer func(ctx context.Context, request []byte, content *io.SectionReader) (result []byte, err error)
 
+// ErrNotDelegated is the result of an Importer that leaves the file to its caller, which then needs no encoding of the result.
+var ErrNotDelegated = errors.New("the file is imported in this process")
+
 type importerKey struct{}
 
 // WithImporter returns a context in which importer decodes the data set's files. Its error counts as a read error of the file.
@@ -67,12 +70,18 @@ func ImportImage(ctx context.Context, request []byte, content *io.SectionReader)
 	if err := decoding.ValidateSize(decoded.Size); err != nil {
 		return nil, err
 	}
-	source := &ErrorRecordingReader{Source: content}
-	imported, err := decoded.convertContent(ctx, io.NewSectionReader(source, 0, content.Size()))
-	if err = errors.Join(err, source.Err); err != nil {
+	imported, err := decoded.convertLocalContent(ctx, content)
+	if err != nil {
 		return nil, err
 	}
 	return EncodeGob(imported), nil
+}
+
+// convertLocalContent is convertContent, and fails after any read error.
+func (r Request) convertLocalContent(ctx context.Context, content *io.SectionReader) (imageResult, error) {
+	source := &ErrorRecordingReader{Source: content}
+	imported, err := r.convertContent(ctx, io.NewSectionReader(source, 0, content.Size()))
+	return imported, errors.Join(err, source.Err)
 }
 
 // ImportContent returns the image of one file, or why the file is unusable.
@@ -91,7 +100,9 @@ func (r Request) runImporter(ctx context.Context, content *io.SectionReader) (re
 		return r.convertContent(ctx, content)
 	}
 	encoded, err := importer(ctx, EncodeGob(r), content)
-	if err == nil {
+	if errors.Is(err, ErrNotDelegated) {
+		result, err = r.convertLocalContent(ctx, content)
+	} else if err == nil {
 		err = DecodeGob(encoded, &result)
 	}
 	if err == nil && result.Failure == "" && (len(result.Pixels) != r.countPixelBytes() || min(result.Width, result.Height) < 1) {

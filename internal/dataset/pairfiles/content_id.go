@@ -99,7 +99,11 @@ func (l *Listing) identifyPairs(ctx context.Context, fingerprints *Fingerprints,
 			HasUnmatchedLine: style.hasUnmatchedLine, UnmatchedInnerStyles: style.unmatchedInnerStyles,
 			UnreadableDirectory: style.unreadableDirectory, fingerprints: fingerprints, Pairs: make([]IdentifiedPair, 0, len(style.pairs)),
 		}
+		style.hashedIDs = make(map[uint64]bool, len(style.pairs))
 		for index, files := range style.pairs {
+			if photo, sketch := results[index][photoSide].FileDigest, results[index][sketchSide].FileDigest; photo != 0 && sketch != 0 {
+				style.hashedIDs[computeEntryID(photo, sketch)] = true
+			}
 			for side, file := range files {
 				identified.DigestSum += results[index][side].FileDigest
 				identified.FileSum += crc64.Update(results[index][side].ContentDigest, crc64Table, []byte(file.path))

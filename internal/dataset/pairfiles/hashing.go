@@ -113,6 +113,9 @@ func (u UnhashedPairs) readFiles(ctx context.Context, pairs []unhashedPair, isCo
 func (l *Listing) ListHashedPairs(fingerprints *Fingerprints) map[string]map[uint64]bool {
 	idsByStyle := map[string]map[uint64]bool{}
 	for _, style := range l.Styles {
+		if idsByStyle[style.Name] = style.hashedIDs; style.hashedIDs != nil {
+			continue
+		}
 		idsByStyle[style.Name] = map[uint64]bool{}
 		for _, files := range style.pairs {
 			if id := style.findEntryID(files, fingerprints); id != 0 {

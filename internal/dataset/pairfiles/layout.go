@@ -113,6 +113,7 @@ func (w *walker) scanStyle(ctx context.Context, name, root string, subdirectorie
 
 // groupBySuffix returns the files whose stems end in _A and in _B, without that suffix in their names, and the others.
 func groupBySuffix(files []imageFile) (groups [sideCount + 1][]imageFile) {
+	groups[sideCount] = make([]imageFile, 0, len(files))
 	for _, file := range files {
 		stem, group := getStem(file), sideCount
 		for side, suffix := range sideSuffixes {

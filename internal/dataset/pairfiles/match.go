@@ -54,6 +54,7 @@ func (g *fileGroup) getPair() filePair { return filePair{g[photoSide][0], g[sket
 // matchFiles pairs photos with sketches, in the order of the photos' keys. Every file is in a pair or in a problem.
 func matchFiles(files fileGroup) (pairs []filePair, problems []Problem) {
 	groups := groupFiles(files, getKey)
+	pairs = slices.Grow(pairs, len(groups))
 	var groupsByBase map[string]*fileGroup // built only if a file has no partner in its own subdirectory
 	getBaseKey := func(file imageFile) string { return path.Base(getKey(file)) }
 	for _, key := range slices.Sorted(maps.Keys(groups)) {

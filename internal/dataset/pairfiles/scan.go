@@ -53,6 +53,8 @@ type Style struct {
 	problems []Problem
 	// excludedPairs holds those that SelectPairs has removed.
 	excludedPairs []filePair
+	// hashedIDs is the result of ListHashedPairs for the style, once it has been identified.
+	hashedIDs map[uint64]bool
 	// selection is nil until SelectPairs is called.
 	selection *selection
 	// layouts holds those that the pairs come from, in the order of the pairs. Only a definition has several.

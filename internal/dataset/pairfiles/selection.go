@@ -2,6 +2,7 @@ package pairfiles
 
 import (
 	"context"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/dataset/importing"
 )
@@ -39,7 +40,7 @@ type selectedPair struct {
 // for its Entry.ID.
 func (s IdentifiedStyle) SelectPairs(roles []PairRole, isRetainedID func(entryID uint64) bool) {
 	s.selection = &selection{pairs: map[string]selectedPair{}, isRetainedID: isRetainedID, fingerprints: s.fingerprints}
-	var usablePairs []filePair
+	usablePairs := make([]filePair, 0, len(s.Pairs))
 	for index, pair := range s.Pairs {
 		if roles[index] >= RoleSpare {
 			usablePairs = append(usablePairs, pair.files)
@@ -53,6 +54,7 @@ func (s IdentifiedStyle) SelectPairs(roles []PairRole, isRetainedID func(entryID
 		usablePairs = allPairs
 	}
 	s.pairs, s.selection.measuredPairs = nil, samplePairs(usablePairs, sizeSampleCount)
+	s.excludedPairs = slices.Grow(s.excludedPairs, max(0, len(allPairs)-len(s.selection.pairs)))
 	for _, pair := range allPairs {
 		if s.selection.findPair(pair).role >= RoleRetained {
 			s.pairs = append(s.pairs, pair)

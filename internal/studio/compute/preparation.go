@@ -172,7 +172,7 @@ func (r *preparationRun) pretrainOnWorker(
 func (r *taskRun) withImporter(ctx context.Context, holder *scheduler.Job) context.Context {
 	return importing.WithImporter(ctx, func(ctx context.Context, request []byte, content *io.SectionReader) ([]byte, error) {
 		if holder.GetSlotClass() == scheduler.SlotLocal {
-			return importing.ImportImage(ctx, request, content)
+			return nil, importing.ErrNotDelegated
 		}
 		if content.Size() <= maxRemoteFileBytes {
 			report, err := r.leasePreparation(ctx, holder, io.NewSectionReader(content, 0, content.Size()), func() {}, lease.Task{

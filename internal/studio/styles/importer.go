@@ -58,7 +58,8 @@ func (i importer) reconcileImport(next *view, target *style) {
 	if isImported && target.revision.index.ReadErrorCount == 0 {
 		target.importing.problem = "" // The files that an import could not read are back unchanged.
 	}
-	if next.finishedScanCount >= target.decodedScanNumber && len(target.sampleFiles) == 0 {
+	// A scan that started during the decoding may already have found all of its results.
+	if len(target.sampleFiles) == 0 && (next.finishedScanCount >= target.decodedScanNumber || target.sampleLimit >= next.getSampleLimit(target)) {
 		target.decodedScanNumber = 0
 	}
 	switch {
