@@ -58,7 +58,7 @@ type Config struct {
 	GeneratorStepCount                           int
 	// DepositStepCount replaces RoundStepCount and HeadStepCount in a model with deposits.
 	DepositStepCount int
-	// StartsFromPublicDeposit starts a color model's distance branch from trained weights, which halves its crops. It is off only for the
+	// StartsFromPublicDeposit starts a color model's distance branch from trained weights, which saves 30% of its steps. It is off only for the
 	// training of those weights. See journal/deposit-roofline.md.
 	StartsFromPublicDeposit bool
 
@@ -120,7 +120,7 @@ func listDepositConfigs() []*Config {
 		config.RoundStepCount, config.HeadStepCount, config.DepositStepCount, config.LiveStepCount = 0, 0, 2000, 100
 		config.DiscriminatorBatchSize, config.CriticRunCount, config.GeneratorStepCount = 4, 8, 200
 		if config.isColor() {
-			config.StartsFromPublicDeposit, config.DiscriminatorBatchSize, config.CriticRunCount = true, 2, 4
+			config.StartsFromPublicDeposit, config.DepositStepCount, config.LiveStepCount, config.CriticRunCount = true, 1400, 50, 4
 		}
 	}
 	return configs

@@ -116,9 +116,6 @@ type decoderTraining struct {
 func (w *workspace) startDecoderTraining(d *network.Deposit, samples *sampleSet, plan decoderPlan, storage *nn.Tape) *decoderTraining {
 	generator := w.newGenerator()
 	generator.StartFrom(d.Discriminator, w.random)
-	if plan.startsFromTone {
-		generator.CopyTone(d.Discriminator)
-	}
 	storage.ResetForInference()
 	t := &decoderTraining{
 		workspace: w, plan: plan, discriminator: d.Discriminator, samples: *samples, storage: storage,
@@ -126,6 +123,9 @@ func (w *workspace) startDecoderTraining(d *network.Deposit, samples *sampleSet,
 		hatches: d.Spectrum.SamplePlanes(generator.Planes, w.random), variances: d.Spectrum.ComputeVariances(),
 		generatorTrainer: newDecoderTrainer(generator, plan, 1), meter: network.NewSpectrumMeter(w.PlaneSize),
 		batches: make([]encodedBatch, max(1, plan.stepCount/plan.passCount)),
+	}
+	if plan.startsFromTone {
+		generator.CopyTone(d.Discriminator, len(t.hatches))
 	}
 	t.samples.cropAttemptCount = plan.cropAttemptCount
 	if !w.HasNoFakes {

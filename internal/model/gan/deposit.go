@@ -64,11 +64,11 @@ func (p *pretraining) simulateAverage() *network.Deposit {
 	return averaged
 }
 
-// trainSpectrum has the teacher draw half of the samples again, and trains the spectral branch on crops of both sketches.
+// trainSpectrum has the teacher draw up to half of the samples again, and trains the spectral branch on crops of both sketches.
 func (p *pretraining) trainSpectrum(ctx context.Context) error {
-	const batchesPerSample = 4
+	const batchesPerSample, maxPixelCount = 4, 32 * 256 * 256
 	redrawn := *p.samples
-	redrawn.sketches = make([]uint8, p.samples.getCount()/2*p.samples.size*p.samples.size)
+	redrawn.sketches = make([]uint8, min(p.samples.getCount()/2*p.samples.size*p.samples.size, maxPixelCount))
 	firstSeed := p.random.Uint64()
 	err := training.RunParallel(ctx, redrawn.getCount(), func(ctx context.Context, index int) error {
 		copy(redrawn.getSketch(index), p.teacher.Draw(redrawn.getPhoto(index), firstSeed+uint64(index)))

@@ -53,10 +53,10 @@ func (w *workspace) newDistanceState(d *network.Deposit, samples *sampleSet) dis
 // newDepositState returns the state that trains the distance branch of d.
 func (w *workspace) newDepositState(d *network.Deposit, samples *sampleSet) distanceState {
 	// Higher rates gain nothing after the averaging, and from 0.08 the result collapses.
-	const spatialRate = 0.015
-	var headKernelRate, positionRate, gainRate float32 = 0.01, 0.01, 0.05
+	const spatialRate, headKernelRate, gainRate = 0.015, 0.01, 0.05
+	positionRate := float32(headKernelRate)
 	if w.StartsFromPublicDeposit { // Its style has no marks at fixed positions.
-		headKernelRate, positionRate, gainRate = 0.015, 0.04, 0.07
+		positionRate *= 3
 	}
 	s, pointwise, positions := w.newDistanceState(d, samples), d.ListPointwiseKernels(), d.ListPositionKernels()
 	s.optimizer.addParameters(d.ListTrunk(), spatialRate, 0)

@@ -59,10 +59,13 @@ func (g *Generator) StartFrom(d *Discriminator, random *rand.Rand) {
 }
 
 // CopyTone follows StartFrom, and makes the generator draw the tone that d predicts with faint noise, instead of a uniform gray.
-func (g *Generator) CopyTone(d *Discriminator) {
-	const gainBias = 0.5
+// The first hatchCount planes hold lines.
+func (g *Generator) CopyTone(d *Discriminator, hatchCount int) {
+	const noiseBias, hatchBias = 0.5, 1.5 // From noiseBias, a grid of dots sometimes fades away.
 	for channel := range g.output.Bias.Values {
-		g.output.Bias.Values[channel] = gainBias
+		if g.output.Bias.Values[channel] = noiseBias; channel%(1+planeCount) <= hatchCount {
+			g.output.Bias.Values[channel] = hatchBias
+		}
 	}
 	// The first channel of an embedding is toneGain times the ink.
 	for ink := 0; ink < g.output.Kernel.ChannelCount; ink += 1 + planeCount {

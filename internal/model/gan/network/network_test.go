@@ -75,7 +75,7 @@ func TestGeneratorStartsWithTheToneOfItsDiscriminator(t *testing.T) {
 	photos := nn.NewConstant(nn.NewShape(1, size, size, 4), slices.Repeat([]float32{0.9, -0.7, 0.4, 1}, size*size))
 	generator := NewGenerator(architecture, 16)
 	generator.StartFrom(deposit.Discriminator, random)
-	generator.CopyTone(deposit.Discriminator)
+	generator.CopyTone(deposit.Discriminator, 1)
 	clear(generator.Planes.Values)
 
 	expected := deposit.EmbedPhotos(tape, photos)
