@@ -108,6 +108,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Simulation](simulation.md)
 - [Further measurements of quality, leakage and size](further-quality-measurements.md)
 - [Where the peak's time goes with deposits](peak-with-deposits.md)
+- [The round trips of a request](round-trips.md)
 - [Where the time goes at full size, and the limits](where-the-time-goes.md)
 - [A demo that draws real photos](demo-on-real-photos.md)
 - [The slowest features outside training](feature-times.md)
