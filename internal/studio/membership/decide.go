@@ -6,7 +6,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,7 +24,7 @@ func Decide(state *State, scan *Scan) *Decision {
 			LostContentIDs: map[string][]uint64{},
 		},
 	}
-	d.state, d.isNewlyDecoded, d.getVanishedHolds = &d.builder.state, map[sketchKey]bool{}, sync.OnceValue(d.indexVanishedHolds)
+	d.state, d.isNewlyDecoded = &d.builder.state, map[sketchKey]bool{}
 	styles := d.identifySketches()
 	d.identifyStyles(styles)
 	d.previousAssignments = maps.Clone(d.state.assignments)
@@ -66,8 +65,7 @@ type decider struct {
 	// identifiedHolds has the holds of the pairs that entered a style undecoded, and that this scan has found to be held sketches.
 	identifiedHolds map[assignmentKey]*pb.Assignment
 	// isNewlyDecoded is the set of the sketches that the log had only under a content ID before this scan.
-	isNewlyDecoded   map[sketchKey]bool
-	getVanishedHolds func() *vanishedHolds
+	isNewlyDecoded map[sketchKey]bool
 	// pathIndex is nil until getPathIndex is called.
 	pathIndex *pathIndex
 }
@@ -82,6 +80,8 @@ type scannedStyle struct {
 	styleUsage
 	// mayBeReplaced is set while it is undecided whether this is a new style with the name of a shared one.
 	mayBeReplaced bool
+	// holdIndex is nil until findEditedHold needs it.
+	holdIndex *holdIndex
 }
 
 // styleUsage describes a style's assignments before the scan.

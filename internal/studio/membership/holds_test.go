@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // holdPrivateDirectory moves the photos of the private style anna to photos/2026/anna.
@@ -454,18 +453,63 @@ func TestMigratedPairsOwnTheirDirectory(t *testing.T) {
 	}
 }
 
-func TestKnownBugEditedCopyOfAHeldPairEntersAPrivateStyle(t *testing.T) {
+func TestEditedCopyOfAHeldPairIsHeldInAPrivateStyle(t *testing.T) {
+	const copyPath = "styles/maria/photos/copy.png"
+	for name, test := range map[string]struct {
+		changes             []func(*testPair)
+		isDeleted           bool
+		photoPath, expected string
+	}{
+		"edited sketch":            {[]func(*testPair){editSketch}, false, copyPath, "held OTHER_STYLE"},
+		"resembling sketch":        {[]func(*testPair){editSketch, replacePhoto}, false, copyPath, "held OTHER_STYLE"},
+		"same photo":               {[]func(*testPair){redrawSketch}, false, copyPath, "held OTHER_STYLE"},
+		"unrelated pair":           {[]func(*testPair){redrawSketch, replacePhoto}, false, copyPath, "used"},
+		"copy in its origin":       {[]func(*testPair){editSketch}, false, privateTargetPath, "used"},
+		"edit of a deleted sketch": {[]func(*testPair){editSketch}, true, copyPath, "held OTHER_STYLE"},
+	} {
+		for _, isPaused := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", isPaused), func(t *testing.T) {
+				s := startStudio()
+				s.movePairs(secretPath, targetPath)
+				s.runScan()
+				pair := s.files[targetPath]
+				if test.isDeleted {
+					s.deletePairs(targetPath)
+				}
+				s.runScan()
+				s.files[test.photoPath], s.isPaused, s.now = pair, isPaused, s.now.Add(2*maxMoveDuration)
+				s.movePairs(test.photoPath, test.photoPath, test.changes...)
+				s.runScan()
+				s.sharing["maria"], s.isPaused = sharedWithAll, false
+				s.requireVerdict(t, test.photoPath, test.expected)
+				s.releasePair(test.photoPath)
+				s.requireVerdict(t, test.photoPath, "used")
+			})
+		}
+	}
+}
+
+func TestPrivateStyleKeepsItsOwnTracingOfAHeldPhoto(t *testing.T) {
+	const tracingPath = "styles/maria/photos/tracing.png"
+	s := startStudio()
+	s.copyPairs(secretPath, tracingPath, redrawSketch)
+	s.isPaused = true
+	s.runScan()
+	s.movePairs(secretPath, targetPath)
+	s.requireVerdict(t, targetPath, "held OTHER_STYLE")
+	s.isPaused = false
+	s.requireVerdict(t, tracingPath, "used")
+	s.movePairs(tracingPath, tracingPath, editSketch)
+	s.requireVerdict(t, tracingPath, "used")
+}
+
+func TestEditOfAReleasedCopyNeedsNoSecondRelease(t *testing.T) {
 	const copyPath = "styles/maria/photos/copy.png"
 	s := startStudio()
 	s.movePairs(secretPath, targetPath)
 	s.runScan()
 	s.copyPairs(targetPath, copyPath, editSketch)
-	s.runScan()
-	s.sharing["maria"] = sharedWithAll
-	s.requireVerdict(t, targetPath, "held OTHER_STYLE")
-	var violation error
-	if s.isUsed(copyPath) {
-		violation = fmt.Errorf("%s is shared without a release", copyPath)
-	}
-	knownbug.ExpectFailure(t, "held-copy-edited", violation)
+	s.releasePair(copyPath)
+	s.movePairs(copyPath, copyPath, editSketch)
+	s.requireVerdict(t, copyPath, "used")
 }
