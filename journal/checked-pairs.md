@@ -44,7 +44,7 @@ directory then renamed, the deposit ended after 5.2 and 5.4 s. It was back 0.7 a
 
 ## Limits
 
-- A bind mount within one file system, or a synchronization client that removes a directory, looks like a deletion. A deleted Btrfs subvolume looks unmounted.
+- A synchronization client that removes a directory looks like a deletion. On Linux, [mount IDs](bugs/deleted-subvolume.md) tell a Btrfs subvolume from a mount.
 - A mount that blocks instead of failing stops the scans. The deposits stay, as for any unreachable file system, and the status says so after 2 minutes.
 - A pair that a lagging copy loses is [in a replicated table](bugs/lagging-copy-forgets-deletion.md), and not in the log, so a home that never gets that table deposits it again.
 - An edit outside a file's middle, made before the first scan of this release and not yet decoded, keeps its original's entry in the log until its decoding.

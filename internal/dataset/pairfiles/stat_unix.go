@@ -22,8 +22,7 @@ func readFileStatus(path string) (fileStatus, error) {
 	}, nil
 }
 
-// readDevice returns a value that is equal for the paths of one mounted file system.
-func readDevice(path string) (string, error) {
+func readDeviceNumber(path string) (string, error) {
 	var status unix.Stat_t
 	err := unix.Stat(path, &status)
 	return fmt.Sprint(status.Dev), err
