@@ -27,8 +27,10 @@ type JoinStandbyRequest struct {
 	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Derived from the private key. A repetition needs the same value, because the public key is no secret.
 	RepetitionSecret []byte `protobuf:"bytes,2,opt,name=repetition_secret,json=repetitionSecret,proto3" json:"repetition_secret,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest format of the sealing keys that the standby reads. Release 2f407166 sends none, and reads format 2.
+	MaxSealingKeysVersion uint32 `protobuf:"varint,3,opt,name=max_sealing_keys_version,json=maxSealingKeysVersion,proto3" json:"max_sealing_keys_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *JoinStandbyRequest) Reset() {
@@ -73,6 +75,13 @@ func (x *JoinStandbyRequest) GetRepetitionSecret() []byte {
 		return x.RepetitionSecret
 	}
 	return nil
+}
+
+func (x *JoinStandbyRequest) GetMaxSealingKeysVersion() uint32 {
+	if x != nil {
+		return x.MaxSealingKeysVersion
+	}
+	return 0
 }
 
 type JoinStandbyResponse struct {
@@ -342,11 +351,12 @@ var File_api_v1_standby_proto protoreflect.FileDescriptor
 
 const file_api_v1_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/standby.proto\x12\fsketchmix.v1\x1a\x12api/v1/lease.proto\"`\n" +
+	"\x14api/v1/standby.proto\x12\fsketchmix.v1\x1a\x12api/v1/lease.proto\"\x99\x01\n" +
 	"\x12JoinStandbyRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12+\n" +
-	"\x11repetition_secret\x18\x02 \x01(\fR\x10repetitionSecret\"\xbf\x02\n" +
+	"\x11repetition_secret\x18\x02 \x01(\fR\x10repetitionSecret\x127\n" +
+	"\x18max_sealing_keys_version\x18\x03 \x01(\rR\x15maxSealingKeysVersion\"\xbf\x02\n" +
 	"\x13JoinStandbyResponse\x12.\n" +
 	"\x05lease\x18\x01 \x01(\v2\x18.sketchmix.v1.AgentLeaseR\x05lease\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x12%\n" +

@@ -2,6 +2,10 @@ package studio
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -168,17 +172,41 @@ func TestStandbyTokenAdmitsOneHome(t *testing.T) {
 	require.ErrorContains(t, err, "can have only one")
 }
 
+func TestPreviousReleaseCannotJoinAsAStandbyAfterARemoval(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	laptop := startLaptop(studios[0])
+	require.NoError(t, joinWithoutKeysVersion(laptop, laptop.addStandby()))
+	callAgent(laptop.testStudio, laptop.api.RemoveStandby, &apiv1.StandbySelector{Name: "desk"})
+	token := laptop.addStandby()
+	require.ErrorContains(t, joinWithoutKeysVersion(laptop, token), "upgrade sketchmix")
+	_, err := laptop.joinStandby(token)
+	require.NoError(t, err)
+}
+
+// joinWithoutKeysVersion sends the request of release 2f407166.
+func joinWithoutKeysVersion(agent *testHome, token string) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	require.NoError(agent.t, err)
+	encoded, err := x509.MarshalPKIXPublicKey(key.Public())
+	require.NoError(agent.t, err)
+	return sendJoinRequest(agent, token, encoded)
+}
+
 // repeatJoinWithPublicKey sends what anyone who finds the used token could send.
-func repeatJoinWithPublicKey(joined *testHome, text string) error {
-	token, err := pki.ParseStandbyToken(text)
-	require.NoError(joined.t, err)
-	config, err := token.GetClientTLS()
-	require.NoError(joined.t, err)
+func repeatJoinWithPublicKey(joined *testHome, token string) error {
 	credentials, err := pki.OpenCredentials(joined.config.Home)
 	require.NoError(joined.t, err)
+	return sendJoinRequest(joined, token, credentials.GetIdentity().PublicKey)
+}
+
+func sendJoinRequest(home *testHome, text string, publicKey []byte) error {
+	token, err := pki.ParseStandbyToken(text)
+	require.NoError(home.t, err)
+	config, err := token.GetClientTLS()
+	require.NoError(home.t, err)
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
-	_, err = apiv1connect.NewStandbyServiceClient(httpClient, "https://"+token.GetAddresses()[0]).JoinStandby(joined.ctx,
-		connect.NewRequest(&apiv1.JoinStandbyRequest{PublicKey: credentials.GetIdentity().PublicKey}))
+	_, err = apiv1connect.NewStandbyServiceClient(httpClient, "https://"+token.GetAddresses()[0]).JoinStandby(home.ctx,
+		connect.NewRequest(&apiv1.JoinStandbyRequest{PublicKey: publicKey}))
 	return err
 }
 

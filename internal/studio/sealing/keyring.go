@@ -115,6 +115,13 @@ func readKeyringFile(home string) (keyringFile, error) {
 	return file, err
 }
 
+// IsKeyringReadable reports whether a program that reads the formats up to maxVersion can open the keyring in home. Every program with
+// a standby reads unrotatedFormatVersion.
+func IsKeyringReadable(home string, maxVersion int) (bool, error) {
+	file, err := readKeyringFile(home)
+	return file.FormatVersion <= max(maxVersion, unrotatedFormatVersion), err
+}
+
 func writeKeyringFile(home string, file keyringFile) error {
 	if file.FormatVersion = unrotatedFormatVersion; len(file.Rotations) > 0 {
 		file.FormatVersion = KeyringFormatVersion

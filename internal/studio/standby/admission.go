@@ -167,6 +167,20 @@ func (s joinService) JoinStandby(
 	return connect.NewResponse(response), nil
 }
 
+// checkSealingKeysVersion refuses a standby that would follow the agent, and then fail to open the keys in a takeover. A rotation that
+// a stored removal still awaits comes first, because it raises the version.
+func (h *Home) checkSealingKeysVersion(current *term, maxVersion int) error {
+	if err := h.rotateKeys(current); err != nil {
+		return err
+	}
+	isReadable, err := sealing.IsKeyringReadable(h.config.Home, maxVersion)
+	if err != nil || isReadable {
+		return err
+	}
+	return apiv1.NewInvalidRequest("the standby's release cannot read the sealing keys that `studio standby remove` has rotated, " +
+		"so it could not take over; upgrade sketchmix on this machine, and repeat the command with the same token")
+}
+
 // registerStandby requires exchange.
 func (h *Home) registerStandby(ctx context.Context, request *apiv1.JoinStandbyRequest) (*apiv1.JoinStandbyResponse, error) {
 	publicKey := request.GetPublicKey()
@@ -184,6 +198,9 @@ func (h *Home) registerStandby(ctx context.Context, request *apiv1.JoinStandbyRe
 	used, current := *invited, h.getTerm()
 	if invited.IssuerKeyID != "" && !current.HasToken(invited.IssuerKeyID) {
 		return nil, usedErr
+	}
+	if err := h.checkSealingKeysVersion(current, int(request.GetMaxSealingKeysVersion())); err != nil {
+		return nil, err
 	}
 	used.RequestDigest = requestDigest[:]
 	if err := h.updateFile(func(file *leaseFile) { file.Invitation = &used }); err != nil {

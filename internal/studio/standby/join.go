@@ -52,7 +52,9 @@ func Join(ctx context.Context, request JoinRequest) (*apiv1.AgentLease, error) {
 		return nil, err
 	}
 	secret := sha256.Sum256(privateKey)
-	response, err := redeemToken(ctx, token, &apiv1.JoinStandbyRequest{PublicKey: publicKey, RepetitionSecret: secret[:]})
+	response, err := redeemToken(ctx, token, &apiv1.JoinStandbyRequest{
+		PublicKey: publicKey, RepetitionSecret: secret[:], MaxSealingKeysVersion: sealing.KeyringFormatVersion,
+	})
 	if err != nil {
 		return nil, err
 	}
