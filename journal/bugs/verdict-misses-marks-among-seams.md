@@ -8,6 +8,6 @@ Found by independent testers (models), and again in a developer's blind test.
 
 **Fix.** It also learns a template of the mark. [verdict.md](../verdict.md#fourth-design-templates) has the steps and the blind test: 7 of 9 such styles are marked, instead of 3.
 
-**Open.** Gray blots, and some topstitching. `TestLostGrayBlotsAmongSeamsAreVisible` is the expected failure. The marks themselves are still not learned.
+**Open.** Gray blots, and some topstitching. `TestLostMarksWithoutARepeatedShapeAreVisible` is the expected failure. The marks themselves are still not learned.
 
-**Test.** `TestOnlyASystematicDifferenceExceedsTheLimit/lost_stitches`, which was the expected failure.
+**Test.** `TestOnlyASystematicDifferenceExceedsTheLimit/lost_crosses`.

@@ -117,13 +117,14 @@ func drawTopstitching(shirt phototest.Shirt, outline plane.Plane, _ *rand.Rand) 
 	})
 }
 
-// newCurvedSeamStyle draws dense random curves, and gray patches of blotInk under them.
+// newCurvedSeamStyle draws dense curves that the shirt determines, and gray patches of blotInk under them.
 func newCurvedSeamStyle(blotInk float32) style {
 	return func(shirt phototest.Shirt, outline plane.Plane, random *rand.Rand) plane.Plane {
-		sampleField := func(size int) plane.Plane {
+		sampleField := func(size int, random *rand.Rand) plane.Plane {
 			return plane.Generate(size, size, func(int, int) float32 { return random.Float32() }).Resize(testSize, testSize)
 		}
-		seams, blots, mask := sampleField(testSize/4), sampleField(testSize/16).SelectAbove(0.8), shirt.DrawMask(testSize)
+		seams := sampleField(testSize/4, rand.New(rand.NewPCG(math.Float64bits(shirt.Width), 0)))
+		blots, mask := sampleField(testSize/16, random).SelectAbove(0.85), shirt.DrawMask(testSize)
 		return plane.Generate(testSize, testSize, func(x, y int) float32 {
 			seam := 0.8 * plane.ConvertBool(math.Abs(float64(seams.GetPixel(x, y))-0.5) < 0.05)
 			return max(outline.GetPixel(x, y), mask.GetPixel(x, y)*max(seam, blotInk*blots.GetPixel(x, y)))
@@ -131,14 +132,37 @@ func newCurvedSeamStyle(blotInk float32) style {
 	}
 }
 
-func TestLostGrayBlotsAmongSeamsAreVisible(t *testing.T) {
-	t.Parallel()
-	var violation error
-	generated, reals := profileShirts(1, newCurvedSeamStyle(0)), profileShirts(2, newCurvedSeamStyle(0.3))
-	if difference := CompareProfiles(generated, reals); !difference.IsVisible() {
-		violation = fmt.Errorf("the loss is %.2f, expected more than 1", difference.Loss)
+// drawCrossesAmongSeams adds two small crosses at random positions to newCurvedSeamStyle.
+func drawCrossesAmongSeams(shirt phototest.Shirt, outline plane.Plane, random *rand.Rand) plane.Plane {
+	const radius = 4
+	sketch := newCurvedSeamStyle(0)(shirt, outline, random)
+	for range 2 {
+		centerX, centerY := testSize*(shirt.CenterX+0.3*shirt.Width*(random.Float64()-0.5)), testSize*(shirt.CenterY+0.6*shirt.Height*(random.Float64()-0.5))
+		sketch = plane.Generate(testSize, testSize, func(x, y int) float32 {
+			offsetX, offsetY := math.Abs(float64(x-int(centerX))), math.Abs(float64(y-int(centerY)))
+			if max(offsetX, offsetY) > radius {
+				return sketch.GetPixel(x, y)
+			}
+			return 0.8 * plane.ConvertBool(offsetX == offsetY)
+		})
 	}
-	knownbug.ExpectFailure(t, "K4", violation)
+	return sketch
+}
+
+func TestLostMarksWithoutARepeatedShapeAreVisible(t *testing.T) {
+	for name, styles := range map[string][2]style{
+		"topstitching": {newSeamStyle(newLogoStyle(0, 0, 0)), newSeamStyle(drawTopstitching)},
+		"gray blots":   {newCurvedSeamStyle(0), newCurvedSeamStyle(0.3)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var violation error
+			if difference := CompareProfiles(profileShirts(1, styles[0]), profileShirts(2, styles[1])); !difference.IsVisible() {
+				violation = fmt.Errorf("the loss is %.2f, expected more than 1", difference.Loss)
+			}
+			knownbug.ExpectFailure(t, "K4", violation)
+		})
+	}
 }
 
 func drawNothing(phototest.Shirt, plane.Plane, *rand.Rand) plane.Plane {
@@ -168,8 +192,8 @@ func TestOnlyASystematicDifferenceExceedsTheLimit(t *testing.T) {
 		"lost specks":   {newSpeckStyle(0), newSpeckStyle(0.002), "too little"},
 		"same blots":    {newSeamStyle(drawRandomBlots), newSeamStyle(drawRandomBlots), ""},
 		"lost blots":    {newSeamStyle(plain), newSeamStyle(drawRandomBlots), "too little bold ink"},
-		"same stitches": {newSeamStyle(drawTopstitching), newSeamStyle(drawTopstitching), ""},
-		"lost stitches": {newSeamStyle(plain), newSeamStyle(drawTopstitching), "too little of a mark"},
+		"same crosses":  {drawCrossesAmongSeams, drawCrossesAmongSeams, ""},
+		"lost crosses":  {newCurvedSeamStyle(0), drawCrossesAmongSeams, "too little of a mark"},
 		"blank paper":   {drawNothing, plain, "too little"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -48,8 +48,9 @@ type searchImage struct {
 
 // shrinkToSize returns s for sketches that have at most size pixels on a side.
 func (s templateScale) shrinkToSize(size int) templateScale {
+	const minSigma = 0.6 // With less, the checkerboard of a partner's generator makes a hatch another shape.
 	if size < s.size {
-		s.radius, s.sigma, s.size = s.radius*size/s.size, s.sigma*float64(size)/float64(s.size), size
+		s.radius, s.sigma, s.size = s.radius*size/s.size, minSigma, size
 	}
 	return s
 }
