@@ -65,10 +65,12 @@ type decoderPlan struct {
 	criticWeightFactor, spectrumWeight, blankPaperWeight float32
 	// blankMargin is how far below 0 the ink of blank paper is trained to be. At 0, the peaks of a hatch show on the backdrop.
 	blankMargin float32
-	// cropAttemptCount is that of the sampleSet.
-	cropAttemptCount int
+	// isStratified is that of the sampleSet.
+	isStratified bool
 	// startsFromTone selects network.Generator.CopyTone.
 	startsFromTone bool
+	// isNoiseless leaves the noise planes at 0, so a step needs no second sketch and no spectrum.
+	isNoiseless bool
 	// hasLiveCritic is set if the critic changes between the steps.
 	hasLiveCritic bool
 }
@@ -84,14 +86,18 @@ func (c *Config) planFullTraining(criticWeightFactor float32) decoderPlan {
 
 // planShortTraining returns the plan of a color model's requester. Its values come from one search, and depend on each other.
 // journal/requester-roofline.md has the measurements.
-func (c *Config) planShortTraining() decoderPlan {
-	return decoderPlan{
+func (c *Config) planShortTraining(spectrum *network.Spectrum) decoderPlan {
+	plan := decoderPlan{
 		generatorTuning: generatorTuning{momentum: 0.35, exactWeight: 0.68, compensation: 3.2},
 		rates:           decoderRates{block: 0.023, gate: 0.015, output: 0.045, bias: 0.05, plane: 0.35},
-		stepCount:       c.GeneratorStepCount * 9 / 20, passCount: targetPassCount,
+		stepCount:       c.GeneratorStepCount * 3 / 5, passCount: targetPassCount,
 		criticWeightFactor: 0.16, spectrumWeight: 8, blankPaperWeight: 2.6, blankMargin: 0.15,
-		cropAttemptCount: 5, startsFromTone: true,
+		isStratified: true, startsFromTone: true,
 	}
+	if !spectrum.HasRandomStrokes() {
+		plan.isNoiseless, plan.stepCount, plan.passCount = true, c.GeneratorStepCount*2/5, 4
+	}
+	return plan
 }
 
 // decoderTraining trains a generator against a deposit. The generator keeps the deposit's encoder, so one pass per batch serves both
@@ -119,15 +125,20 @@ func (w *workspace) startDecoderTraining(d *network.Deposit, samples *sampleSet,
 	storage.ResetForInference()
 	t := &decoderTraining{
 		workspace: w, plan: plan, discriminator: d.Discriminator, samples: *samples, storage: storage,
-		goal:    objective{variance: d.GetVariance(), critic: d.Critic},
-		hatches: d.Spectrum.SamplePlanes(generator.Planes, w.random), variances: d.Spectrum.ComputeVariances(),
-		generatorTrainer: newDecoderTrainer(generator, plan, 1), meter: network.NewSpectrumMeter(w.PlaneSize),
-		batches: make([]encodedBatch, max(1, plan.stepCount/plan.passCount)),
+		goal: objective{variance: d.GetVariance(), critic: d.Critic}, batches: make([]encodedBatch, max(1, plan.stepCount/plan.passCount)),
 	}
+	if plan.isNoiseless {
+		clear(generator.Planes.Values)
+		nn.Parameters{generator.Planes}.SetTrainable(false)
+	} else {
+		t.hatches, t.variances = d.Spectrum.SamplePlanes(generator.Planes, w.random), d.Spectrum.ComputeVariances()
+		t.meter = network.NewSpectrumMeter(w.PlaneSize)
+	}
+	t.generatorTrainer = newDecoderTrainer(generator, plan, 1)
 	if plan.startsFromTone {
 		generator.CopyTone(d.Discriminator, len(t.hatches))
 	}
-	t.samples.cropAttemptCount = plan.cropAttemptCount
+	t.samples.isStratified = plan.isStratified
 	if !w.HasNoFakes {
 		t.goal.criticWeightFactor = plan.criticWeightFactor
 	}
@@ -143,10 +154,15 @@ func (t *decoderTraining) runStep(step int) comparison {
 		t.batches[step] = t.encodeBatch()
 	}
 	current, tape := t.batches[step%len(t.batches)], t.tape
-	sketches, others := t.generator.GenerateTwice(tape, current.encoded, len(t.hatches), t.random)
+	encoded := tape.SliceBatch(current.encoded, 0, current.encoded.BatchSize) // A copy reads memory faster than Winograd's tiles do.
+	sketches, others := t.generator.GenerateTwice(tape, encoded, len(t.hatches), t.random)
 	t.addBlankPaperLoss(tape.Clamp(sketches, -t.plan.blankMargin, 1), current.targets, t.plan.blankPaperWeight)
-	sketches, others = tape.Clamp(sketches, 0, 1), tape.Clamp(others, 0, 1)
-	t.meter.AddLoss(tape, sketches, others, t.variances, t.plan.spectrumWeight)
+	if sketches = tape.Clamp(sketches, 0, 1); t.plan.isNoiseless {
+		others = nil
+	} else {
+		others = tape.Clamp(others, 0, 1)
+		t.meter.AddLoss(tape, sketches, others, t.variances, t.plan.spectrumWeight)
+	}
 	t.goal.photos, t.goal.targets, t.goal.criticFeatures = current.photos, current.targets, current.criticFeatures
 	fakes, _ := t.updateGenerator(t.generatorTrainer, sketches, others, t.goal, computeRateFactor(step, t.plan.stepCount))
 	for _, hatch := range t.hatches {

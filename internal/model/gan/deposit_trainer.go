@@ -57,23 +57,18 @@ func (t *trainer) LearnPartner(ctx context.Context, task training.PartnerTask) (
 	}
 	encodedHead := encodeFloats(task.Deposit.Head)
 	depositKey, headChecksum := sha256.Sum256(append(encodeFloats(task.Deposit.Trunk), encodedHead...)), crc32.ChecksumIEEE(encodedHead)
+	keptSketches, keptError := t.measureKeptGenerator(w, task.KeptGenerator, headChecksum, deposit.Spectrum)
 	discriminator := w.fitHead(deposit, averaged, samples, t.layerSamples.getValue(depositKey))
 	if discriminator.layerSamples != nil {
 		t.layerSamples.addValue(depositKey, discriminator.layerSamples)
 	}
-	if kept, header, err := w.decodeKeptGenerator(task.KeptGenerator); err == nil && header.HeadChecksum == headChecksum {
-		generatorKey := sha256.Sum256(task.KeptGenerator)
-		sketches := t.statistics.getValue(generatorKey)
-		if sketches == nil {
-			w.tape.ResetForInference()
-			sketches = w.measureSketches(kept, kept.EncodePhotos(w.tape, w.sampleFixedCrops(samples)), deposit.Spectrum)
-			t.statistics.addValue(generatorKey, sketches)
-		}
-		if style := w.verifySketches(sketches, discriminator); style.QualityProblem == "" && style.HeldOutError < header.Error+maxErrorIncrease {
+	if keptSketches != nil {
+		if style := w.verifySketches(keptSketches, discriminator); style.QualityProblem == "" && style.HeldOutError < keptError+maxErrorIncrease {
 			style.Generator, style.IsReused = task.KeptGenerator, true
 			return style, nil
 		}
 	}
+	discriminator.encoded, discriminator.embeddings = discriminator.encoded.Clone(), discriminator.embeddings.Clone()
 	generator, err := w.trainPartnerGenerator(ctx, discriminator, samples)
 	if err != nil {
 		return nil, err
@@ -89,6 +84,22 @@ func (t *trainer) LearnPartner(ctx context.Context, task training.PartnerTask) (
 	return style, nil
 }
 
+// measureKeptGenerator returns the statistics of a generator and its error after its training, or nil if it is not one for the deposit.
+func (t *trainer) measureKeptGenerator(w *workspace, encoded []byte, headChecksum uint32, spectrum *network.Spectrum) (*sketchStatistics, float64) {
+	kept, header, err := w.decodeKeptGenerator(encoded)
+	if err != nil || header.HeadChecksum != headChecksum {
+		return nil, 0
+	}
+	key := sha256.Sum256(encoded)
+	sketches := t.statistics.getValue(key)
+	if sketches == nil {
+		w.tape.ResetForInference()
+		sketches = w.measureSketches(kept, kept.EncodePhotos(w.tape, w.sampleFixedCrops(t.base.samples)), spectrum)
+		t.statistics.addValue(key, sketches)
+	}
+	return sketches, header.Error
+}
+
 func encodeFloats(values []float32) []byte {
 	encoded := make([]byte, 0, 4*len(values))
 	for _, value := range values {
@@ -100,7 +111,7 @@ func encodeFloats(values []float32) []byte {
 // fittedDeposit is a partner's discriminator in one mix.
 type fittedDeposit struct {
 	*network.Deposit
-	// encoded and embeddings are those of the result of sampleFixedCrops.
+	// encoded and embeddings are those of the result of sampleFixedCrops. They belong to the tape of the fit.
 	encoded, embeddings *nn.Tensor
 	// layerSamples, if not nil, can serve the next fit of the same deposit.
 	layerSamples []nn.LayerSample
@@ -122,21 +133,21 @@ func (w *workspace) fitHead(deposit, averaged *network.Deposit, samples *sampleS
 		crops := samples.sampleBatch(w.tape, fitCropCount, w.CropSize, w.random).photos
 		fitted, _, _ := deposit.FitHead(w.tape, averaged, crops, deposit.SampleLayers(w.tape, crops))
 		encoded := fitted.EncodePhotos(w.tape, w.sampleFixedCrops(samples))
-		return fittedDeposit{Deposit: fitted, encoded: encoded.Clone(), embeddings: fitted.EmbedEncoded(w.tape, encoded).Clone()}
+		return fittedDeposit{Deposit: fitted, encoded: encoded, embeddings: fitted.EmbedEncoded(w.tape, encoded)}
 	}
 	if layerSamples == nil {
 		layerSamples = deposit.SampleLayers(w.tape, w.sampleFixedCrops(samples))
 		w.tape.ResetForInference()
 	}
 	fitted, encoded, embeddings := deposit.FitHead(w.tape, averaged, w.sampleFixedCrops(samples), layerSamples)
-	return fittedDeposit{fitted, encoded.Clone(), embeddings.Clone(), layerSamples}
+	return fittedDeposit{fitted, encoded, embeddings, layerSamples}
 }
 
 // trainPartnerGenerator freezes the critic of d, and trains a generator against d. All weights of the result are finite.
 func (w *workspace) trainPartnerGenerator(ctx context.Context, d fittedDeposit, samples *sampleSet) (*network.Generator, error) {
 	plan := w.planFullTraining(0.8) // At twice this factor, a generator begins to exploit the critic's errors.
 	if w.isColor() {
-		plan = w.planShortTraining()
+		plan = w.planShortTraining(d.Spectrum)
 	}
 	d.Critic.ListParameters().SetTrainable(false)
 	storage := nn.AcquireTape()

@@ -39,7 +39,6 @@ func sumSquares(values []float32) float64 { return float64(nn.ComputeDotProduct(
 // measureDepositFit is measurePartnerFit for a model with deposits. Its squared error is the inner product of the two sketches'
 // residuals, which leaves out the phase of random strokes, because no photo determines that.
 func (w *workspace) measureDepositFit(sketches *sketchStatistics, d fittedDeposit) fit {
-	w.tape.ResetForInference()
 	targets := w.tape.Blur(d.embeddings, verdictTaps)
 	residuals := w.tape.Combine(w.tape.WrapValues(targets.Shape, sketches.means), 1, targets, -1)
 	errorSum, targetSum := sumSquares(residuals.Values)-sketches.deviationSum, sumSquares(targets.Values)

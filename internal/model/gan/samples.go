@@ -1,7 +1,6 @@
 package gan
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"sync"
 
@@ -18,8 +17,10 @@ type sampleSet struct {
 	photos, sketches   []uint8
 	// selector, if not nil, filters the crops. The set is then not safe for concurrent use.
 	selector *cropSelector
-	// cropAttemptCount, unless it is 0, replaces the default of selectCrop.
-	cropAttemptCount int
+	// isStratified is for a training with few crops: nearly all are on the garment, and every cornerInterval-th is in a corner of the image.
+	// Without those, 1 generator in 25 drew a pattern on the backdrop. The set is then not safe for concurrent use.
+	isStratified bool
+	cropCount    int
 }
 
 // batch holds crops of samples. Its tensors belong to a tape.
@@ -91,8 +92,16 @@ func (s *sampleSet) getCropCenter(index, top, left, cropSize int) []uint8 {
 
 // selectCrop prefers crops whose center is on the garment, since a crop of the backdrop teaches little.
 func (s *sampleSet) selectCrop(index, cropSize int, random *rand.Rand) (top, left int) {
-	const defaultAttemptCount, minGarmentValue = 2, 128
-	for range cmp.Or(s.cropAttemptCount, defaultAttemptCount) {
+	const minGarmentValue, cornerInterval = 128, 8
+	attemptCount := 2
+	if s.isStratified {
+		if s.cropCount++; s.cropCount%cornerInterval == 0 {
+			corner := s.cropCount / cornerInterval
+			return corner / 2 % 2 * (s.size - cropSize), corner % 2 * (s.size - cropSize)
+		}
+		attemptCount = 8
+	}
+	for range attemptCount {
 		top, left = random.IntN(s.size-cropSize+1), random.IntN(s.size-cropSize+1)
 		if s.getCropCenter(index, top, left, cropSize)[0] >= minGarmentValue {
 			break

@@ -3,6 +3,7 @@ package nn
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 )
 
 // Parameter is a named tensor that outlives training steps.
@@ -68,6 +69,7 @@ func (p Parameters) CountValues() (count int) {
 
 // AppendValues appends the weights to values, in order.
 func (p Parameters) AppendValues(values []float32) []float32 {
+	values = slices.Grow(values, p.CountValues())
 	for _, parameter := range p {
 		values = append(values, parameter.Values...)
 	}

@@ -112,13 +112,21 @@ func (m *SpectrumMeter) AddLoss(tape *nn.Tape, first, second *nn.Tensor, expecte
 	}
 }
 
+func computeContrast(variances []float32) float64 {
+	return math.Sqrt(float64(sumValues(variances)) / float64(len(variances)))
+}
+
+// HasRandomStrokes reports whether two sketches of one photo differ visibly.
+func (s *Spectrum) HasRandomStrokes() bool {
+	// Styles that follow their photos have 0.046 to 0.07. Charcoal has 0.12, hatches 0.28 or more, and stipple 0.5.
+	const minContrast = 0.08
+	return computeContrast(s.ComputeVariances()) >= minContrast
+}
+
 // MeasurePatternLoss returns the share of the contrast of the random strokes that expected describes, and the sketches lack.
 func (m *SpectrumMeter) MeasurePatternLoss(expected []float32) float64 {
 	// Lines that only tremble have up to this contrast, in the unit of the root of a variance. Its loss is no fault.
 	const faintContrast = 0.15
-	computeContrast := func(variances []float32) float64 {
-		return math.Sqrt(float64(sumValues(variances)) / float64(len(variances)))
-	}
 	contrast := computeContrast(expected)
 	return max(0, contrast-computeContrast(m.computeVariances())) / (contrast + faintContrast)
 }

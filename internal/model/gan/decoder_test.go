@@ -1,0 +1,42 @@
+package gan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAStyleWithRandomStrokesGetsNoise(t *testing.T) {
+	t.Parallel()
+	config, _ := GetConfig("sketch128-v3")
+	config.GeneratorStepCount, config.CropSize = 5, 16
+	// These are the contrasts of the styles "pencil" and "charcoal", 0.07 and 0.12.
+	for logVariance, hasNoise := range map[float32]bool{0.9: false, 1.97: true} {
+		w := config.acquireWorkspace(1, 0)
+		deposit := w.initializeDeposit()
+		for index := range deposit.Spectrum.LogVariances.Values {
+			deposit.Spectrum.LogVariances.Values[index] = logVariance
+		}
+		generator, err := w.trainPartnerGenerator(t.Context(), fittedDeposit{Deposit: deposit}, config.newSampleSet(minPairCount, 24))
+		require.NoError(t, err)
+		require.Equal(t, hasNoise, slices.Max(generator.Planes.Values) > 0, "log variance %g", logVariance)
+		require.NotZero(t, slices.Max(generator.ListParameters()[0].Values), "the training has not diverged")
+		w.releaseTape()
+	}
+}
+
+func TestStratifiedCropsVisitEveryCorner(t *testing.T) {
+	const size, cropSize = 64, 16
+	config, _ := GetConfig("sketch128-v3")
+	samples, random, positions := config.newSampleSet(1, size), rand.New(rand.NewPCG(1, 0)), map[[2]int]bool{}
+	samples.isStratified = true
+	for range 32 {
+		top, left := samples.selectCrop(0, cropSize, random)
+		positions[[2]int{top, left}] = true
+	}
+	for _, corner := range [][2]int{{0, 0}, {0, size - cropSize}, {size - cropSize, 0}, {size - cropSize, size - cropSize}} {
+		require.Contains(t, positions, corner)
+	}
+}
