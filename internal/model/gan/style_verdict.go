@@ -46,7 +46,10 @@ func (c *Config) newTestSet(ctx context.Context, trained *teacher.Result) (*test
 // warpOntoDrawing returns a prepared photo in the shape of its drawing. A freehand garment is smaller and more bent than the photo's,
 // which would change the statistics of its sketch as much as a lost mark does.
 func (c *Config) warpOntoDrawing(prepared []uint8, drawing plane.Plane, style drawer) []uint8 {
-	channels := plane.DecodeBytes(prepared, c.ImageSize)[:finder.ChannelCount]
+	channels := make([]plane.Plane, finder.ChannelCount)
+	for index := range channels {
+		channels[index] = plane.DecodeChannel(prepared, c.ImageSize, index)
+	}
 	warp := registration.Register(channels[0], registration.FindRegion(drawing))
 	warp.Refine(plane.DecodeBytes(style.Draw(prepared, 0), c.ImageSize)[0], drawing)
 	return c.appendLayout(plane.EncodeBytes(warp.Apply(channels...)...))
@@ -54,11 +57,7 @@ func (c *Config) warpOntoDrawing(prepared []uint8, drawing plane.Plane, style dr
 
 // computeProfile describes a sketch of the photo with the given index.
 func (s *testSet) computeProfile(index int, sketch []uint8) fidelity.Profile {
-	photo, mask := s.warpedPhotos[index], make([]uint8, len(sketch))
-	for pixel, channelCount := 0, len(photo)/len(mask); pixel < len(mask); pixel++ {
-		mask[pixel] = photo[pixel*channelCount]
-	}
-	return fidelity.ComputeProfile(plane.DecodeBytes(sketch, s.size)[0], plane.DecodeBytes(mask, s.size)[0])
+	return fidelity.ComputeProfile(plane.DecodeChannel(sketch, s.size, 0), plane.DecodeChannel(s.warpedPhotos[index], s.size, 0))
 }
 
 // profileStyle returns the profiles of the sketches that style draws of the photos.

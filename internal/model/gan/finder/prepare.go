@@ -62,7 +62,7 @@ func ConvertPrepared(destination []float32, prepared []uint8, stride int) {
 // EraseBackdrop removes the ink of sketches that cannot belong to the garment of prepared: ink far from it, and the faint frame
 // that a generator's zero padding leaves along the image's border.
 func EraseBackdrop(prepared []uint8, size int, sketches ...[]uint8) {
-	for index, distance := range plane.DecodeBytes(prepared, size)[0].SelectAbove(0).ComputeDistances().Values {
+	for index, distance := range plane.DecodeChannel(prepared, size, 0).SelectAbove(0).ComputeDistances().Values {
 		x, y := index%size, index/size
 		borderDistance := min(x, y, size-1-x, size-1-y)
 		if distance > float32(min(size/64+borderDistance*borderDistance/4, size/6)) {

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
-	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
 // The planes, in the order of their channels. Each is a value from -1 to 1, stored as a byte from 0 to 255.
@@ -34,60 +33,68 @@ const (
 // AppendPlanes returns a square prepared photo with PlaneCount further interleaved channels, which depend only on the mask in
 // its first channel. Call it after any warp and before any crop.
 func AppendPlanes(prepared []uint8, size int) []uint8 {
+	const depthGain, depthKnee = 1.3, 0.078 // depthKnee is a share of the image's side.
 	channelCount, mask := len(prepared)/(size*size), plane.New(size, size)
 	for index := range mask.Values {
 		mask.Values[index] = float32(prepared[index*channelCount] >> 7)
 	}
-	planes, extended := plane.EncodeBytes(ComputePlanes(mask)...), make([]uint8, size*size*(channelCount+PlaneCount))
-	for index := range mask.Values {
+	inside, outside := mask.Invert().ComputeDistances(), mask.ComputeDistances()
+	extended := make([]uint8, size*size*(channelCount+PlaneCount))
+	for index, planes := range ComputePositions(mask) {
 		pixel := extended[index*(channelCount+PlaneCount):]
 		copy(pixel, prepared[index*channelCount:][:channelCount])
-		*(*[PlaneCount]uint8)(pixel[channelCount:]) = [PlaneCount]uint8(planes[index*PlaneCount:])
+		*(*[PlaneCount]uint8)(pixel[channelCount:]) = planes
+		depth := (inside.Values[index] - outside.Values[index]) / (depthKnee * float32(size))
+		pixel[channelCount+Depth] = encodeValue(float32(depthGain * compressValue(depth)))
 	}
 	return extended
 }
 
-// ComputePlanes returns the PlaneCount planes of a mask, scaled from [-1, 1] to [0, 1] and not clamped.
-func ComputePlanes(mask plane.Plane) []plane.Plane {
-	const depthGain, depthKnee = 1.3, 0.078 // depthKnee is a share of the image's side.
-	planes, inside, outside := ComputePositions(mask), mask.Invert().ComputeDistances(), mask.ComputeDistances()
-	for index := range mask.Values {
-		depth := (inside.Values[index] - outside.Values[index]) / (depthKnee * float32(mask.Width))
-		planes[Depth].Values[index] = (1 + float32(depthGain*compressValue(depth))) / 2
-	}
-	return planes
-}
-
-// ComputePositions is ComputePlanes with a constant Depth, which is most of its cost.
-func ComputePositions(mask plane.Plane) []plane.Plane {
+// ComputePositions returns the planes of each pixel of a mask without Depth, which is most of their cost.
+func ComputePositions(mask plane.Plane) [][PlaneCount]uint8 {
 	// The gains leave a range for marks just outside the garment.
 	const boxXGain, boxXSlope, boxYGain, periodCount = 1.25, 3, 0.9, 3
-	planes, columns, rows := make([]plane.Plane, PlaneCount), span{mask.Width, 0}, span{mask.Height, 0}
-	for index := range planes {
-		planes[index] = plane.New(mask.Width, mask.Height)
+	columns, rows := span{mask.Width, 0}, span{mask.Height, 0}
+	if box := mask.FindBounds(); !box.Empty() {
+		columns, rows = span{box.Min.X, box.Max.X}, span{box.Min.Y, box.Max.Y}
+	}
+	pixels, backdrop, zero := make([][PlaneCount]uint8, len(mask.Values)), make([][PlaneCount]uint8, mask.Width), encodeValue(0)
+	for x := range backdrop {
+		boxX := float32(boxXGain * compressValue(boxXSlope*columns.locatePixel(x)))
+		backdrop[x] = [PlaneCount]uint8{BoxX: encodeValue(boxX), RowX: zero, PartX: zero, WaveY: zero}
 	}
 	for y := range mask.Height {
-		if row := fillRow(mask.GetRow(y), planes[RowX].GetRow(y), planes[PartX].GetRow(y)); row.start < row.end {
-			columns, rows = span{min(columns.start, row.start), max(columns.end, row.end)}, span{min(rows.start, y), y + 1}
+		row, position := pixels[y*mask.Width:][:mask.Width], rows.locatePixel(y)
+		boxY, wave := encodeValue(float32(boxYGain*position)), float32(1-4*math.Abs(math.Remainder(float64(position)*periodCount/2-0.25, 1)))
+		copy(row, backdrop)
+		for x := range row {
+			row[x][BoxY] = boxY
 		}
+		fillGarment(row, mask.GetRow(y), encodeValue(wave))
 	}
-	boxX := make([]float32, mask.Width)
-	for x := range boxX {
-		boxX[x] = boxXGain * compressValue(boxXSlope*columns.locatePixel(x))
-	}
-	for y := range mask.Height {
-		copy(planes[BoxX].GetRow(y), boxX)
-		boxY := rows.locatePixel(y)
-		wave := float32(1 - 4*math.Abs(math.Remainder(float64(boxY)*periodCount/2-0.25, 1)))
-		kernel.ApplyFlat(kernel.Combine, kernel.Constants{0, 0, boxYGain * boxY}, planes[BoxY].GetRow(y), mask.GetRow(y), mask.GetRow(y))
-		kernel.ApplyFlat(kernel.Scale, kernel.Constants{wave}, planes[WaveY].GetRow(y), mask.GetRow(y))
-		for _, signed := range planes {
-			row := signed.GetRow(y)
-			kernel.ApplyFlat(kernel.Combine, kernel.Constants{0.5, 0, 0.5}, row, row, row)
-		}
-	}
-	return planes
+	return pixels
 }
+
+// RemapPlanes sets result to the bilinear interpolation of a square image of planes at (sourceX, sourceY). It replicates border pixels.
+func RemapPlanes(result, pixels [][PlaneCount]uint8, size int, sourceX, sourceY plane.Plane) {
+	const one = 256 // The weights are fixed-point numbers.
+	locatePixel := func(position float32) (first, fraction int) {
+		scaled := int(plane.Clamp(position, 0, float32(size-1))*one + 0.5)
+		first = min(scaled/one, size-2)
+		return first, scaled - first*one
+	}
+	for index := range result {
+		left, x := locatePixel(sourceX.Values[index])
+		top, y := locatePixel(sourceY.Values[index])
+		upper, lower := pixels[top*size+left:][:2], pixels[(top+1)*size+left:][:2]
+		for i := range PlaneCount {
+			sum := (one-y)*((one-x)*int(upper[0][i])+x*int(upper[1][i])) + y*((one-x)*int(lower[0][i])+x*int(lower[1][i]))
+			result[index][i] = uint8(uint(sum+one*one/2) / (one * one))
+		}
+	}
+}
+
+func encodeValue(value float32) uint8 { return plane.EncodeByte((1 + value) / 2) }
 
 // span is the range of the pixels from start to end-1.
 type span struct{ start, end int }
@@ -97,11 +104,11 @@ func (s span) locatePixel(index int) float32 {
 	return float32(2*index+1-s.start-s.end) / float32(s.end-s.start)
 }
 
-// fillRow writes the planes RowX and PartX for one row of a mask, and returns the span of its garment pixels, which may be empty.
-func fillRow(mask, rowX, partX []float32) span {
+// fillGarment sets the planes RowX, PartX and WaveY of the garment's pixels in one row of a mask.
+func fillGarment(pixels [][PlaneCount]uint8, mask []float32, wave uint8) {
 	row := span{slices.Index(mask, 1), len(mask)}
 	if row.start < 0 {
-		return span{}
+		return
 	}
 	for mask[row.end-1] == 0 {
 		row.end--
@@ -111,10 +118,9 @@ func fillRow(mask, rowX, partX []float32) span {
 			part.end++
 		}
 		for x := part.start; x < part.end; x++ {
-			rowX[x], partX[x] = row.locatePixel(x), part.locatePixel(x)
+			pixels[x][RowX], pixels[x][PartX], pixels[x][WaveY] = encodeValue(row.locatePixel(x)), encodeValue(part.locatePixel(x)), wave
 		}
 	}
-	return row
 }
 
 // compressValue maps any value to (-1, 1), with a slope of 1 at 0.

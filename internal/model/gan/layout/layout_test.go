@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,13 +19,16 @@ func drawTrousers(left, top int) plane.Plane {
 	})
 }
 
+// center is the value of the byte that encodes 0.
+const center = 128.0 / 255
+
 func TestPlanesLocateTheCenters(t *testing.T) {
-	planes := ComputePlanes(drawTrousers(0, 0))
-	require.InDelta(t, 0.5, planes[BoxX].GetPixel(15, 5), 1e-6)
-	require.InDelta(t, 0.5, planes[BoxY].GetPixel(3, 20), 1e-6)
-	require.InDelta(t, 0.5, planes[RowX].GetPixel(15, 5), 1e-6)
+	planes := computePlanes(drawTrousers(0, 0))
+	require.InDelta(t, center, planes[BoxX].GetPixel(15, 5), 1e-6)
+	require.InDelta(t, center, planes[BoxY].GetPixel(3, 20), 1e-6)
+	require.InDelta(t, center, planes[RowX].GetPixel(15, 5), 1e-6)
 	for _, legCenter := range []int{5, 23} {
-		require.InDelta(t, 0.5, planes[PartX].GetPixel(legCenter, 30), 1e-6)
+		require.InDelta(t, center, planes[PartX].GetPixel(legCenter, 30), 1e-6)
 		require.Greater(t, planes[PartX].GetPixel(legCenter+5, 30), float32(0.8))
 		require.Greater(t, planes[Depth].GetPixel(legCenter, 30), float32(0.8))
 	}
@@ -34,14 +38,14 @@ func TestPlanesLocateTheCenters(t *testing.T) {
 
 func TestPlanesMoveAndMirrorWithTheGarment(t *testing.T) {
 	mask := drawTrousers(4, 6)
-	planes, moved := ComputePlanes(mask), ComputePlanes(drawTrousers(21, 15))
-	mirrored := ComputePlanes(plane.Generate(testSize, testSize, func(x, y int) float32 { return mask.GetPixel(testSize-1-x, y) }))
+	planes, moved := computePlanes(mask), computePlanes(drawTrousers(21, 15))
+	mirrored := computePlanes(plane.Generate(testSize, testSize, func(x, y int) float32 { return mask.GetPixel(testSize-1-x, y) }))
 	for index, original := range planes {
 		for pixel := range 40 * 50 {
 			x, y := pixel%40, pixel/40
 			expected := original.GetPixel(x, y)
 			require.InDelta(t, expected, moved[index].GetPixel(x+17, y+9), 1e-6)
-			if index == BoxX || index == RowX || index == PartX {
+			if (index == BoxX || index == RowX || index == PartX) && math.Abs(float64(expected)-center) > 1e-6 {
 				expected = 1 - expected
 			}
 			require.InDelta(t, expected, mirrored[index].GetPixel(testSize-1-x, y), 1e-6)
@@ -51,7 +55,7 @@ func TestPlanesMoveAndMirrorWithTheGarment(t *testing.T) {
 
 func TestEmptyAndFullMasksGiveBoundedPlanes(t *testing.T) {
 	for _, mask := range []plane.Plane{plane.New(testSize, testSize), plane.New(testSize, testSize).Invert()} {
-		for _, computed := range ComputePlanes(mask) {
+		for _, computed := range computePlanes(mask) {
 			require.InDelta(t, 0.5, computed.ComputeMean(), 0.65)
 		}
 	}
@@ -73,5 +77,22 @@ func BenchmarkAppendPlanes(b *testing.B) {
 	prepared := plane.EncodeBytes(mask, mask, mask, mask)
 	for b.Loop() {
 		AppendPlanes(prepared, 256)
+	}
+}
+
+func computePlanes(mask plane.Plane) []plane.Plane {
+	return plane.DecodeBytes(AppendPlanes(plane.EncodeBytes(mask), mask.Width), mask.Width)[1:]
+}
+
+func TestRemapPlanesInterpolatesBilinearly(t *testing.T) {
+	mask := drawTrousers(0, 0)
+	sourceX := plane.Generate(20, 20, func(x, y int) float32 { return float32(x*testSize)/17.3 - float32(y)/3 })
+	sourceY := plane.Generate(20, 20, func(x, y int) float32 { return float32(y*testSize)/17.7 - float32(x)/3 })
+	remapped := make([][PlaneCount]uint8, len(sourceX.Values))
+	RemapPlanes(remapped, ComputePositions(mask), testSize, sourceX, sourceY)
+	for index, source := range computePlanes(mask) {
+		for pixel := 0; pixel < len(remapped) && index != Depth; pixel++ {
+			require.InDelta(t, 255*source.SampleBilinear(sourceX.Values[pixel], sourceY.Values[pixel]), remapped[pixel][index], 1)
+		}
 	}
 }

@@ -59,7 +59,23 @@ func (p Plane) Resize(width, height int) Plane {
 	if width > p.Width || height > p.Height {
 		return p.enlargeRows(width).enlargeColumns(height)
 	}
+	if 2*width == p.Width && 2*height == p.Height {
+		return p.halveSize()
+	}
 	return p.shrinkAndTranspose(height).shrinkAndTranspose(width)
+}
+
+// halveSize is the most common case of Resize in one pass, with the same rounding.
+func (p Plane) halveSize() Plane {
+	result, means := New(p.Width/2, p.Height/2), make([]float32, p.Width)
+	for y := range result.Height {
+		kernel.ApplyFlat(kernel.Combine, kernel.Constants{0.5, 0.5}, means, p.GetRow(2*y), p.GetRow(2*y+1))
+		row := result.GetRow(y)
+		for x := range row {
+			row[x] = 0.5 * (means[2*x] + means[2*x+1])
+		}
+	}
+	return result
 }
 
 // locateNeighbors returns the two pixels of sourceLength between which the pixel index of length lies, as in SampleBilinear.

@@ -136,13 +136,19 @@ func (e envelope) addHorizontalDistances(row []float32) {
 // FindComponents returns the pixel indices of each 4-connected component of the mask p, largest first.
 func (p Plane) FindComponents() [][]int32 {
 	var components [][]int32
-	remaining, queue := slices.Clone(p.Values), make([]int32, 0, len(p.Values))
-	visitPixel := func(index int, isInside bool) {
-		if isInside && remaining[index] > 0 {
-			remaining[index], queue = 0, append(queue, int32(index))
+	remaining, area := make([]bool, len(p.Values)), 0
+	for index, value := range p.Values {
+		if value > 0 {
+			remaining[index], area = true, area+1
 		}
 	}
-	for seed := range remaining {
+	queue := make([]int32, 0, area)
+	visitPixel := func(index int, isInside bool) {
+		if isInside && remaining[index] {
+			remaining[index], queue = false, append(queue, int32(index))
+		}
+	}
+	for seed := 0; len(queue) < area; seed++ {
 		start := len(queue)
 		visitPixel(seed, true)
 		for next := start; next < len(queue); next++ {

@@ -35,17 +35,22 @@ func Generate(width, height int, computeValue func(x, y int) float32) Plane {
 func DecodeBytes(pixels []uint8, size int) []Plane {
 	planes := make([]Plane, len(pixels)/(size*size))
 	for channel := range planes {
-		planes[channel] = New(size, size)
-		values := planes[channel].Values
-		if len(planes) == 1 {
-			kernel.ConvertBytes(values, pixels[:len(values)], 1.0/255, 0)
-			break
-		}
-		for index := range values {
-			values[index] = float32(pixels[index*len(planes)+channel]) * (1.0 / 255)
-		}
+		planes[channel] = DecodeChannel(pixels, size, channel)
 	}
 	return planes
+}
+
+// DecodeChannel returns one plane of DecodeBytes.
+func DecodeChannel(pixels []uint8, size, channel int) Plane {
+	decoded, channelCount := New(size, size), len(pixels)/(size*size)
+	if channelCount == 1 {
+		kernel.ConvertBytes(decoded.Values, pixels[:size*size], 1.0/255, 0)
+		return decoded
+	}
+	for index := range decoded.Values {
+		decoded.Values[index] = float32(pixels[index*channelCount+channel]) * (1.0 / 255)
+	}
+	return decoded
 }
 
 // EncodeBytes is the inverse of DecodeBytes. It clamps values to [0, 1].
@@ -53,11 +58,14 @@ func EncodeBytes(planes ...Plane) []uint8 {
 	pixels := make([]uint8, len(planes)*len(planes[0].Values))
 	for channel, source := range planes {
 		for index, value := range source.Values {
-			pixels[index*len(planes)+channel] = roundToByte(255 * value)
+			pixels[index*len(planes)+channel] = EncodeByte(value)
 		}
 	}
 	return pixels
 }
+
+// EncodeByte is EncodeBytes for one value.
+func EncodeByte(value float32) uint8 { return roundToByte(255 * value) }
 
 func roundToByte(value float32) uint8 { return uint8(min(max(int64(value+0.5), 0), 255)) }
 

@@ -48,14 +48,11 @@ func TestVectorizedFiltersRoundLikeScalarCode(t *testing.T) {
 	}
 }
 
-func TestRemapVariantsMatchTheirReferences(t *testing.T) {
+func TestRemapInkMatchesRemap(t *testing.T) {
 	const size = 24
 	random := rand.New(rand.NewPCG(1, 3))
 	ink := EncodeBytes(generateNoise(random, size, size).SelectAbove(0.95).MultiplyValues(generateNoise(random, size, size)))
 	source := DecodeBytes(ink, size)
 	sourceX, sourceY := generateNoise(random, 40, 30).applyAffine(size+6, -3), generateNoise(random, 40, 30).applyAffine(size+6, -3)
 	require.InDeltaSlice(t, EncodeBytes(Remap(source, sourceX, sourceY)...), RemapInk(ink, size, sourceX, sourceY), 1)
-	for index, value := range RemapBilinear(source, sourceX, sourceY)[0].Values {
-		require.InDelta(t, source[0].SampleBilinear(sourceX.Values[index], sourceY.Values[index]), value, 1e-6)
-	}
 }

@@ -37,23 +37,6 @@ func RemapInk(ink []uint8, size int, sourceX, sourceY Plane) []uint8 {
 	return result
 }
 
-// RemapBilinear is Remap with the interpolation of SampleBilinear, for smooth channels of at least 2×2 pixels.
-func RemapBilinear(channels []Plane, sourceX, sourceY Plane) []Plane {
-	results := MapChannels(channels, func(Plane) Plane { return New(sourceX.Width, sourceX.Height) })
-	width, height := channels[0].Width, channels[0].Height
-	for index := range sourceX.Values {
-		x, y := Clamp(sourceX.Values[index], 0, float32(width-1)), Clamp(sourceY.Values[index], 0, float32(height-1))
-		left, top := min(int(x), width-2), min(int(y), height-2)
-		x, y = x-float32(left), y-float32(top)
-		for channel := range channels {
-			corners := channels[channel].Values[top*width+left:][:width+2]
-			upper, lower := corners[0]+x*(corners[1]-corners[0]), corners[width]+x*(corners[width+1]-corners[width])
-			results[channel].Values[index] = upper + y*(lower-upper)
-		}
-	}
-	return results
-}
-
 func interpolateCubic[T float32 | uint8](pixels []T, width int, columns, rows *cubicTaps) (sum float32) {
 	for tap := range rows.indices {
 		row := pixels[rows.indices[tap]*width:]

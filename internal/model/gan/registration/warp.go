@@ -93,24 +93,18 @@ func (w *Warp) Apply(channels ...plane.Plane) []plane.Plane {
 	if *w == NewIdentity() {
 		return channels
 	}
-	sourceX, sourceY := w.locatePixels(channels[0].Width, 1)
+	sourceX, sourceY := w.LocatePixels(channels[0].Width, 1)
 	return plane.Remap(channels, sourceX, sourceY)
 }
 
 // ApplyToInk is Apply for a sketch of size×size bytes.
 func (w *Warp) ApplyToInk(ink []uint8, size int) []uint8 {
-	sourceX, sourceY := w.locatePixels(size, 1)
+	sourceX, sourceY := w.LocatePixels(size, 1)
 	return plane.RemapInk(ink, size, sourceX, sourceY)
 }
 
-// ApplyWithStride is Apply for smooth channels. It returns only the rows and columns whose index is a multiple of stride.
-func (w *Warp) ApplyWithStride(stride int, channels ...plane.Plane) []plane.Plane {
-	sourceX, sourceY := w.locatePixels(channels[0].Width, stride)
-	return plane.RemapBilinear(channels, sourceX, sourceY)
-}
-
-// locatePixels returns the source position of each pixel of newGrid.
-func (w *Warp) locatePixels(size, stride int) (sourceX, sourceY plane.Plane) {
+// LocatePixels returns the source positions for those rows and columns of a size×size target whose index is a multiple of stride.
+func (w *Warp) LocatePixels(size, stride int) (sourceX, sourceY plane.Plane) {
 	nodes, g := w.locateNodes(size), newGrid(size, stride)
 	sourceX, sourceY = plane.New(size/stride, size/stride), plane.New(size/stride, size/stride)
 	g.interpolateNodes(sourceX, &nodes[0])

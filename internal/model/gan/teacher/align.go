@@ -61,6 +61,6 @@ func selectByContrast(photo plane.Plane) plane.Plane {
 func (t *Teacher) MatchProportions(sketch, prepared []uint8) []uint8 {
 	ink := plane.DecodeBytes(sketch, t.size)[0]
 	region := registration.FindRegion(ink)
-	warp := registration.MatchMoments(region, plane.DecodeBytes(prepared, t.size)[0].Resize(region.Width, region.Height))
+	warp := registration.MatchMoments(region, plane.DecodeChannel(prepared, t.size, 0).Resize(region.Width, region.Height))
 	return plane.EncodeBytes(warp.Apply(ink)...)
 }

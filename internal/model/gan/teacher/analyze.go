@@ -99,8 +99,6 @@ func (r *run) updatePairs(ctx context.Context, update func(index int)) error {
 func (r *run) adoptSketchLayout(index int) {
 	region := r.decodeRegion(index).Resize(r.pairs.Size, r.pairs.Size).SelectAbove(0.5)
 	// The depth stays that of the photo. The outline must follow it, and a sketch's region can miss its concave parts.
-	planes := plane.EncodeBytes(r.warps[index].ApplyWithStride(2, layout.ComputePositions(region)...)...)
-	for pixel := range r.prepared[index].planes {
-		r.prepared[index].planes[pixel] = [layout.PlaneCount]uint8(planes[pixel*layout.PlaneCount:])
-	}
+	sourceX, sourceY := r.warps[index].LocatePixels(r.pairs.Size, 2)
+	layout.RemapPlanes(r.prepared[index].planes, layout.ComputePositions(region), r.pairs.Size, sourceX, sourceY)
 }

@@ -37,11 +37,7 @@ func compressPhoto(prepared []uint8, size int) compactPhoto {
 }
 
 func (c compactPhoto) decodeChannel(channel int) plane.Plane {
-	decoded, channelCount := plane.New(c.size, c.size), len(c.pixels)/(c.size*c.size)
-	for index := range decoded.Values {
-		decoded.Values[index] = float32(c.pixels[index*channelCount+channel]) * (1.0 / 255)
-	}
-	return decoded
+	return plane.DecodeChannel(c.pixels, c.size, channel)
 }
 
 // isBackdrop reports whether the garment covers the center of none of a crop's quadrants. c must have a layout.
