@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,10 +44,13 @@ func TestPlanesMoveAndMirrorWithTheGarment(t *testing.T) {
 			x, y := pixel%40, pixel/40
 			expected := original.GetPixel(x, y)
 			require.InDelta(t, expected, moved[index].GetPixel(x+17, y+9), 1e-6)
-			if (index == BoxX || index == RowX || index == PartX) && math.Abs(float64(expected)-center) > 1e-6 {
-				expected = 1 - expected
+			actual := mirrored[index].GetPixel(testSize-1-x, y)
+			if index == BoxX || index == RowX || index == PartX {
+				// Halfway between two bytes, a value and its negative may both be rounded up.
+				require.Contains(t, []int{255, 256}, int(plane.EncodeByte(expected))+int(plane.EncodeByte(actual)))
+			} else {
+				require.InDelta(t, expected, actual, 1e-6)
 			}
-			require.InDelta(t, expected, mirrored[index].GetPixel(testSize-1-x, y), 1e-6)
 		}
 	}
 }

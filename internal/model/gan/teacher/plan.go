@@ -26,11 +26,11 @@ var (
 	}
 	layoutPlan = plan{
 		stepCount: 9000, maxPairCount: 512, refinementCount: 2, priorityShare: 0.35,
-		momentum: 0.7, generatorRate: 0.035, positionRate: 0.0175, criticRate: 0.02, tileRate: 0.012, tileInterval: 4,
+		momentum: 0.7, generatorRate: 0.03, positionRate: 0.0175, criticRate: 0.022, tileRate: 0.012, tileInterval: 4,
 	}
 )
 
-// selectPlan returns a plan whose stepCount still needs limitStepCount. An update starts from Options.Previous.
+// selectPlan returns a plan whose stepCount still needs adaptPlan. An update starts from Options.Previous.
 func selectPlan(hasLayout, isUpdate bool) plan {
 	selected := plainPlan
 	if hasLayout {
@@ -42,18 +42,23 @@ func selectPlan(hasLayout, isUpdate bool) plan {
 	return selected
 }
 
-// limitStepCount shortens the training on a small data set, whose style distance more steps do not lower.
-func (r *run) limitStepCount() {
+// adaptPlan follows findWaves. It shortens the training on a small data set, whose style distance more steps do not lower.
+func (r *run) adaptPlan() {
 	const maxStepsPerPair = 30
 	pairCount := r.pairs.GetCount()
 	limit := maxStepsPerPair * pairCount
 	if r.options.HasLayout {
-		// Without its priority crops, a pocket needs twice these steps.
-		const baseStepCount, stepsPerPair = 1100, 4
-		limit = min(limit, baseStepCount+stepsPerPair*pairCount)
 		if r.pairs.Size > 2*cropSize { // sampleCrop then skips a third of the crops. See journal/teacher.md.
-			limit = min(limit, maxStepsPerPair*pairCount*2/3)
+			limit = limit * 2 / 3
 		}
+		const baseStepCount, stepsPerPair = 1100, 4
+		stepCount := baseStepCount + stepsPerPair*pairCount
+		// Only the critic teaches a periodic pattern. If it learns faster, the teacher may settle on blank paper or a fine grain.
+		if r.hasHatch {
+			stepCount, r.plan.momentum = stepCount*3/2, 0.6
+			r.plan.generatorRate, r.plan.positionRate, r.plan.criticRate = 0.025, 0.025, 0.015
+		}
+		limit = min(limit, stepCount)
 	}
 	r.plan.stepCount = cmp.Or(r.options.StepCount, min(r.plan.stepCount, limit))
 }

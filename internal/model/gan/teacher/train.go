@@ -235,7 +235,6 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 		}
 	}
 	r.pairs, r.testPairs = splitPairs(pairs, r.plan.maxPairCount)
-	r.limitStepCount()
 	r.startDigest = sha256.Sum256(start.Encode())
 	for _, clone := range []**Teacher{&r.live, &r.average} {
 		if *clone, err = Decode(start.Encode()); err != nil {
@@ -245,6 +244,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	if r.waves, r.hasHatch = r.findWaves(); start != options.Previous {
 		r.initializeTile(random)
 	}
+	r.adaptPlan()
 	r.optimizer = nn.NewOptimizer(r.plan.momentum, 0.99)
 	r.live.network.AddToOptimizer(r.optimizer, r.plan.generatorRate, r.plan.generatorRate/5)
 	r.optimizer.AddAdam(r.plan.tileRate, r.live.tile)
