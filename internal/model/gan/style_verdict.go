@@ -89,8 +89,8 @@ func (p *pretraining) compareWithTests(ctx context.Context, tests *testSet) erro
 	if err != nil {
 		return err
 	}
-	if p.Fit.Difference = fidelity.CompareProfiles(teacherProfiles, tests.profiles); p.Fit.describeTeacherProblem() != "" {
-		return nil
+	if p.Fit.Difference, err = fidelity.CompareProfiles(ctx, teacherProfiles, tests.profiles); err != nil || p.Fit.describeTeacherProblem() != "" {
+		return err
 	}
 	var shared drawer = p.generator
 	if !p.HasDeposits {
@@ -102,8 +102,8 @@ func (p *pretraining) compareWithTests(ctx context.Context, tests *testSet) erro
 	if err != nil {
 		return err
 	}
-	p.SharedDifference = fidelity.CompareProfiles(sharedProfiles, tests.profiles)
-	return nil
+	p.SharedDifference, err = fidelity.CompareProfiles(ctx, sharedProfiles, tests.profiles)
+	return err
 }
 
 // runLocalMix returns the generator of a mix in which this style is the only partner.

@@ -52,7 +52,9 @@ func TestVerdictNamesWhatAGeneratorLoses(t *testing.T) {
 		describeProblem := func(style drawer) string {
 			profiles, err := tests.profileStyle(t.Context(), style)
 			require.NoError(t, err)
-			return fit{TargetRMS: 1, Difference: fidelity.CompareProfiles(profiles, tests.profiles)}.describeTeacherProblem()
+			difference, err := fidelity.CompareProfiles(t.Context(), profiles, tests.profiles)
+			require.NoError(t, err)
+			return fit{TargetRMS: 1, Difference: difference}.describeTeacherProblem()
 		}
 		require.Empty(t, describeProblem(test.similar), expected)
 		require.Regexp(t, expected, describeProblem(test.wrong))

@@ -6,9 +6,12 @@ package fidelity
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
 // fineSideCount regions on each axis resolve a center line or a button. A mark may be displaced by one such region.
@@ -150,19 +153,23 @@ func compareLosses(first, second Difference) int { return cmp.Compare(first.Loss
 
 // CompareProfiles takes the profiles of generated sketches and of real drawings. Each sketch must have the outline of the drawing
 // with its index, and there must be at least one.
-func CompareProfiles(generated, reals []Profile) Difference {
+func CompareProfiles(ctx context.Context, generated, reals []Profile) (Difference, error) {
 	var differences []Difference
 	for tableIndex := range reals[0].tables {
 		differences = append(differences, compareMeans(generated, reals, tableIndex))
 	}
 	largest := slices.MaxFunc(differences, compareLosses)
 	if largest.IsVisible() { // A table's description is more specific.
-		return largest
+		return largest, nil
 	}
-	differences = []Difference{largest, compareMarks(generated, reals)}
-	outlineDepth := max(measureOutlineDepth(generated), measureOutlineDepth(reals))
-	for _, scale := range templateScales {
-		differences = append(differences, scale.shrinkToSize(reals[0].layered.size).compareTemplates(generated, reals, outlineDepth))
-	}
-	return slices.MaxFunc(differences, compareLosses)
+	outlineDepth, searched := max(measureOutlineDepth(generated), measureOutlineDepth(reals)), make([]Difference, 1+len(templateScales))
+	err := training.RunParallel(ctx, len(searched), func(ctx context.Context, index int) error {
+		if index == 0 {
+			searched[index] = compareMarks(generated, reals)
+		} else {
+			searched[index] = templateScales[index-1].shrinkToSize(reals[0].layered.size).compareTemplates(generated, reals, outlineDepth)
+		}
+		return training.Yield(ctx)
+	})
+	return slices.MaxFunc(append([]Difference{largest}, searched...), compareLosses), err
 }

@@ -157,7 +157,7 @@ func TestLostMarksWithoutARepeatedShapeAreVisible(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var violation error
-			if difference := CompareProfiles(profileShirts(1, styles[0]), profileShirts(2, styles[1])); !difference.IsVisible() {
+			if difference := mustCompareProfiles(t, profileShirts(1, styles[0]), profileShirts(2, styles[1])); !difference.IsVisible() {
 				violation = fmt.Errorf("the loss is %.2f, expected more than 1", difference.Loss)
 			}
 			knownbug.ExpectFailure(t, "K4", violation)
@@ -198,7 +198,7 @@ func TestOnlyASystematicDifferenceExceedsTheLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			difference := CompareProfiles(profileShirts(1, test.generated), profileShirts(2, test.real))
+			difference := mustCompareProfiles(t, profileShirts(1, test.generated), profileShirts(2, test.real))
 			require.Equal(t, test.expected != "", difference.IsVisible(), difference)
 			require.Contains(t, difference.Description, test.expected)
 		})
@@ -224,6 +224,12 @@ func profileSlitShirts(roundingSigma float64) (profiles []Profile) {
 
 func TestRoundedTipOfASlitIsNoLostMark(t *testing.T) {
 	t.Parallel()
-	difference := CompareProfiles(profileSlitShirts(1.5), profileSlitShirts(0))
+	difference := mustCompareProfiles(t, profileSlitShirts(1.5), profileSlitShirts(0))
 	require.False(t, difference.IsVisible(), difference)
+}
+
+func mustCompareProfiles(t *testing.T, generated, reals []Profile) Difference {
+	difference, err := CompareProfiles(t.Context(), generated, reals)
+	require.NoError(t, err)
+	return difference
 }
