@@ -116,7 +116,7 @@ func (p *pretraining) trainDepositCritic(ctx context.Context) error {
 	if !p.isColor() { // Its steps are too short to share.
 		ctx = training.WithThreadCount(ctx, 1)
 	}
-	team := training.StartTeam(ctx)
+	team := training.StartTeam(ctx, 2)
 	var err error
 	for run := 0; run < p.CriticRunCount && err == nil; run++ {
 		fraction := float64(p.CriticRunCount+run) / float64(2*p.CriticRunCount)

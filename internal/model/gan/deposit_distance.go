@@ -81,7 +81,7 @@ func (s distanceState) trainDistanceBranch(ctx context.Context, plan schedule) e
 	defer second.releaseTape()
 	shards := []distanceState{s, second.newDistanceState(s.newDeposit(), s.samples)}
 	listDistanceWeights(s.deposit).AddReplicas(listDistanceWeights(shards[1].deposit))
-	team := training.StartTeam(ctx)
+	team := training.StartTeam(ctx, int32(len(shards)))
 	err := s.runSteps(ctx, 0, stepCount, func(step int) {
 		team.Run(len(shards), func(index int) {
 			shard := shards[index]

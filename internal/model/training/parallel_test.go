@@ -44,7 +44,7 @@ func TestPanicOnABorrowedThreadStopsTheOthers(t *testing.T) {
 func TestTeamRunsEachSectionOnAtMostItsSize(t *testing.T) {
 	for threadCount, expectedSeconds := range map[int]float64{1: 12, 2: 6, 20: 12 / MaxTeamSize} {
 		synctest.Test(t, func(t *testing.T) {
-			team := StartTeam(WithThreadCount(t.Context(), threadCount))
+			team := StartTeam(WithThreadCount(t.Context(), threadCount), MaxTeamSize)
 			for range 3 {
 				var callCounts [12]int
 				start := time.Now()

@@ -19,6 +19,7 @@ const (
 // its methods, and it should not call RunParallel before Stop.
 type Team struct {
 	helpers     *helperGroup
+	maxSize     int32
 	helperCount atomic.Int32
 	current     atomic.Pointer[section]
 	// wakeups holds a value for each helper that should look for a section.
@@ -34,9 +35,9 @@ type section struct {
 	panicValue                atomic.Pointer[any]
 }
 
-// StartTeam borrows up to MaxTeamSize - 1 slots, whenever they are available, until Stop.
-func StartTeam(ctx context.Context) *Team {
-	t := &Team{helpers: newHelperGroup(ctx), wakeups: make(chan struct{}, MaxTeamSize)}
+// StartTeam borrows up to maxSize - 1 slots, whenever they are available, until Stop. maxSize is from 2 to MaxTeamSize.
+func StartTeam(ctx context.Context, maxSize int32) *Team {
+	t := &Team{helpers: newHelperGroup(ctx), maxSize: maxSize, wakeups: make(chan struct{}, MaxTeamSize)}
 	t.current.Store(&section{})
 	t.helpers.work = t.runHelper
 	t.helpers.requestHelper()
@@ -49,9 +50,9 @@ func (t *Team) Stop() error { return t.helpers.waitForHelpers() }
 func (t *Team) runHelper(_ context.Context, isSlotNeeded func() bool) {
 	helperCount := t.helperCount.Add(1)
 	defer t.helperCount.Add(-1)
-	if helperCount >= MaxTeamSize { // It has replaced a helper together with another one.
+	if helperCount >= t.maxSize { // It has replaced a helper together with another one.
 		return
-	} else if helperCount < MaxTeamSize-1 {
+	} else if helperCount < t.maxSize-1 {
 		t.helpers.requestHelper()
 	}
 	ticker := time.NewTicker(idleCheckInterval)

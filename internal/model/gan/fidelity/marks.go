@@ -22,9 +22,15 @@ const (
 // patch describes the tone and the strokes around one cell of the grid.
 type patch [patchLength]float32
 
-func (p *patch) computeNorm() float32 {
-	return float32(math.Sqrt(float64(nn.ComputeDotProduct(p[:], p[:]))))
+// computeSquare is faster than a kernel's call.
+func (p *patch) computeSquare() (sum float32) {
+	for _, value := range p {
+		sum += value * value
+	}
+	return sum
 }
+
+func (p *patch) computeNorm() float32 { return float32(math.Sqrt(float64(p.computeSquare()))) }
 
 // computePatches returns the patch of each cell of the grid.
 func computePatches(sketch plane.Plane) []patch {
@@ -114,7 +120,7 @@ func measureNearest(queries []patch, columns []float32, sketch []patch) []float3
 		product.Compute(products, block, columns)
 		for row := range chunk {
 			// The squared distance is the query's own square plus gain*(gain*square - 2*dot), which is least at a gain of dot/square.
-			square, dots := nn.ComputeDotProduct(chunk[row][:], chunk[row][:]), products[row*len(queries):][:len(queries)]
+			square, dots := chunk[row].computeSquare(), products[row*len(queries):][:len(queries)]
 			kernel.ApplyFlat(kernel.Scale, kernel.Constants{1 / square}, gains, dots)
 			kernel.ApplyFlat(kernel.Clamp, kernel.Constants{1 / maxGain, maxGain}, gains, gains)
 			nn.CombineValues(dots, gains, square, dots, -2)
@@ -123,7 +129,7 @@ func measureNearest(queries []patch, columns []float32, sketch []patch) []float3
 		}
 	}
 	for column := range queries {
-		distances[column] = float32(math.Sqrt(float64(max(0, distances[column]+nn.ComputeDotProduct(queries[column][:], queries[column][:])))))
+		distances[column] = float32(math.Sqrt(float64(max(0, distances[column]+queries[column].computeSquare()))))
 	}
 	return distances
 }

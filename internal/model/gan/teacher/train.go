@@ -202,7 +202,7 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 
 // trainSteps runs the steps before end.
 func (r *run) trainSteps(ctx context.Context, end int) (err error) {
-	team := training.StartTeam(ctx)
+	team := training.StartTeam(ctx, training.MaxTeamSize)
 	defer func() { err = cmp.Or(err, team.Stop()) }()
 	for r.stepIndex < end {
 		if r.options.Report != nil && r.stepIndex%reportInterval == 0 {
