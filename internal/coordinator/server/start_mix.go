@@ -8,6 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -27,13 +29,16 @@ func (s *service) startMix(ctx context.Context, request *apiv1.StartMixRequest, 
 		return newInvalidRefusal("the request has %d studios and %d deposits, expected %d to %d studios and at most one deposit for each",
 			len(cohort), len(request.GetDeposits()), apiv1.MinCohortSize, apiv1.MaxCohortSize)
 	}
-	if catalog, err := s.findContradictingCatalog(ctx, cohort[1:], request.GetAssumedImageSize()); err != nil {
+	catalog, isIDUsed, err := s.findContradictingCatalog(ctx, request.GetRequest(), request.GetAssumedImageSize())
+	if err != nil {
 		return err
-	} else if catalog != nil {
+	} else if catalog != nil && !isIDUsed { // A repetition returns its mix, even if the catalogue has changed since.
 		return stream.Send(&apiv1.StartMixResponse{Catalog: catalog})
 	}
 	result, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_CreateMix{CreateMix: request.GetRequest()}})
-	if err != nil {
+	if catalog != nil && apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED { // The catalogue may give that mix's plan.
+		return stream.Send(&apiv1.StartMixResponse{Catalog: catalog})
+	} else if err != nil {
 		return err
 	}
 	status := result.Mix.GetStatus()
@@ -43,26 +48,31 @@ func (s *service) startMix(ctx context.Context, request *apiv1.StartMixRequest, 
 	return s.sendDeposits(ctx, result.Mix.GetSpec().GetNumber(), request.GetDeposits(), stream)
 }
 
-// findContradictingCatalog returns the partners' entries if one could change a plan for imageSize, and otherwise nil.
-func (s *service) findContradictingCatalog(ctx context.Context, partners []*apiv1.Share, imageSize uint32) (*apiv1.ListPartnersResponse, error) {
-	if imageSize == 0 {
-		return nil, nil //nolint:nilnil // The caller has assumed nothing.
+// findContradictingCatalog returns the partners' entries if one could change a plan for imageSize, and otherwise nil. With them, it reports
+// whether the request's ID has a mix.
+func (s *service) findContradictingCatalog(
+	ctx context.Context, request *apiv1.MixRequest, imageSize uint32,
+) (catalog *apiv1.ListPartnersResponse, isIDUsed bool, err error) {
+	if imageSize == 0 { // The caller has assumed nothing.
+		return nil, false, nil
 	}
-	request := &apiv1.ListPartnersRequest{ListsOnlyNamed: true}
+	caller, partners, listing := getCall(ctx).studio, request.GetCohort()[1:], &apiv1.ListPartnersRequest{ListsOnlyNamed: true}
 	for _, share := range partners {
-		request.Studios = append(request.Studios, share.GetStudio())
+		listing.Studios = append(listing.Studios, share.GetStudio())
 	}
-	response, err := s.ListPartners(ctx, connect.NewRequest(request))
-	if err != nil {
-		return nil, err
-	}
+	err = s.viewAdmitted(ctx, caller.rates.reads, func(machine *state.Machine, store kv.Reader) (err error) {
+		if catalog, err = machine.ListPartners(store, caller.id, listing); err == nil {
+			isIDUsed, err = state.HasMixID(store, caller.id, request.GetId())
+		}
+		return err
+	})
 	isRestricted := func(share *apiv1.Share) bool {
-		return !slices.ContainsFunc(response.Msg.GetPartners(), func(partner *apiv1.Partner) bool { return isUnrestricted(partner, share, imageSize) })
+		return !slices.ContainsFunc(catalog.GetPartners(), func(partner *apiv1.Partner) bool { return isUnrestricted(partner, share, imageSize) })
 	}
-	if slices.ContainsFunc(partners, isRestricted) {
-		return response.Msg, nil
+	if err != nil || !slices.ContainsFunc(partners, isRestricted) {
+		return nil, false, err
 	}
-	return nil, nil //nolint:nilnil // The assumption holds.
+	return catalog, isIDUsed, nil
 }
 
 // isUnrestricted reports whether partner is the entry for share, and meets the conditions of StartMixRequest.assumed_image_size.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
@@ -82,6 +83,15 @@ func TestStartMixChecksTheCatalogueAndDeliversTheDeposits(t *testing.T) {
 	repeated, indexes, _ := startMix()
 	require.Equal(t, created.GetSpec().GetNumber(), repeated.GetSpec().GetNumber())
 	require.Equal(t, []int{1}, indexes, "a withdrawn deposit is omitted")
+
+	// The repetition after a lost answer must not depend on the catalogue. Another plan under that ID needs it to find the same mix.
+	setStyle(1, &apiv1.StyleProfile{Revision: 1, ImageSize: imageSize / 2})
+	repeated, _, _ = startMix()
+	require.Equal(t, created.GetSpec().GetNumber(), repeated.GetSpec().GetNumber())
+	otherPlan := proto.CloneOf(request)
+	otherPlan.Request.Cohort[1].WeightPpm++
+	_, _, err = studios[0].StartMix(ctx, otherPlan)
+	require.ErrorAs(t, err, new(*client.CatalogError))
 
 	request.Deposits = append(request.Deposits, request.Deposits...)
 	_, _, err = studios[0].StartMix(ctx, request)

@@ -234,6 +234,12 @@ func (m *Machine) CountLiveMixes(studioID string) int {
 	return 0
 }
 
+// HasMixID reports whether the requester has created a mix with mixID.
+func HasMixID(store kv.Reader, requester, mixID string) (bool, error) {
+	encodedNumber, err := store.Get(newKey(mixIDPrefix).addName(requester).addName(mixID))
+	return encodedNumber != nil, err
+}
+
 // MeasureSharing returns the encoded size of a studio's consent.
 func (m *Machine) MeasureSharing(studioID string) int {
 	found := m.studios[studioID]
