@@ -206,3 +206,10 @@ The patch search marks a fineliner at 1.13, whose partners do get a dotted outli
 
 **Cost.** Each of the two comparisons of a one-time training takes 0.2 to 0.7 CPU-seconds more, on a loaded machine, of about 50 for the training. A requester does none of this work.
 Stored verdicts stay until their styles are trained again.
+
+### Cross-hatches
+
+Another developer (a model) found that the peak's hatch scored 0.52 to 1.05 by seed, and was marked in 4 of about 150 partners' generators. The template was a crossing, which a partner draws a little differently. But a partner
+draws it everywhere: the median sketch has 250 or more windows that correlate above 0.6, and those of 9 styles that lose a mark have at most 71. From 120, a template no longer counts. Other tests find lost patterns.
+
+With three seeds, the hatch's partners fell from 0.76 to 0.88 to at most 0.59, and its teachers stay at up to 0.81. The seven marked styles of the blind test, trained again, stay marked. The 150 runs were not repeated.

@@ -137,7 +137,11 @@ func (s *searchImage) proposeTemplates(generated *searchImage, count int) (templ
 type matches struct {
 	correlations  []float32
 	centerIndexes []int
+	// similarCounts has the number of each image's windows that exceed similarCorrelation.
+	similarCounts []float32
 }
+
+const similarCorrelation = 0.6
 
 func (m matches) computeMedian() float32 { return plane.ComputeQuantile(m.correlations, 0.5) }
 
@@ -154,7 +158,7 @@ func findMatches(templates []template, images []searchImage) []matches {
 		for index, value := range values {
 			columns[index*columnCount+column] = scale * value
 		}
-		results[column] = matches{make([]float32, len(images)), make([]int, len(images))}
+		results[column] = matches{make([]float32, len(images)), make([]int, len(images)), make([]float32, len(images))}
 	}
 	products, rows := nn.NewFloats(rowsPerProduct*columnCount), make([]kernel.Row, 0, rowsPerProduct)
 	for imageIndex, image := range images {
@@ -167,6 +171,9 @@ func findMatches(templates []template, images []searchImage) []matches {
 			kernel.NewProduct(rows, terms, columnCount).Compute(products, nil, image.ink.Values, columns, 1)
 			for row, scale := range image.scales[start:][:len(rows)] {
 				for column, product := range products[row*columnCount:][:len(highest)] {
+					if scale*product > similarCorrelation {
+						results[column].similarCounts[imageIndex]++
+					}
 					if scale*product > highest[column] {
 						highest[column], results[column].centerIndexes[imageIndex] = scale*product, start+row
 					}
@@ -185,6 +192,8 @@ func findMatches(templates []template, images []searchImage) []matches {
 type finding struct {
 	matches
 	gap float32
+	// isPattern is set if the generated sketches have the shape all over, like the crossings of a hatch. It is then not lost.
+	isPattern bool
 }
 
 // rankTemplates returns the findings of templates, the largest gap first. It omits the straight ones: the tables measure lines, and
@@ -192,13 +201,16 @@ type finding struct {
 func rankTemplates(templates []template, generated, reals []searchImage) (findings []finding) {
 	// Seams match any template about that well. Blank paper matches none, and the remains of an outline would count against it.
 	const minExplainedShare = 0.45
+	// The sketches that lose a mark have up to 71 similar windows, and those of a cross-hatch or a lattice mostly 180 or more.
+	const minPatternCount = 120
 	if templates = slices.DeleteFunc(templates, template.isStraight); len(templates) == 0 {
 		return nil
 	}
 	generatedMatches := findMatches(templates, generated)
 	for index, realMatches := range findMatches(templates, reals) {
 		expected, actual := realMatches.computeMedian(), generatedMatches[index].computeMedian()
-		findings = append(findings, finding{realMatches, expected*expected - max(actual*actual, minExplainedShare)})
+		isPattern := plane.ComputeQuantile(generatedMatches[index].similarCounts, 0.5) >= minPatternCount
+		findings = append(findings, finding{realMatches, expected*expected - max(actual*actual, minExplainedShare), isPattern})
 	}
 	slices.SortStableFunc(findings, func(first, second finding) int { return cmp.Compare(second.gap, first.gap) })
 	return findings
@@ -240,6 +252,7 @@ func (s templateScale) compareTemplates(generated, reals []Profile, outlineDepth
 	}
 	realImages = listImages(reals[half:])
 	findings := rankTemplates(templates, listImages(generated[half:]), realImages)
+	findings = slices.DeleteFunc(findings, func(found finding) bool { return found.isPattern })
 	if len(findings) == 0 || findings[0].gap <= 0 {
 		return Difference{}
 	}
