@@ -9,6 +9,8 @@ type plan struct {
 	maxPairCount int
 	// refinementCount is the number of times that the pairs are registered again, by the teacher's own sketches.
 	refinementCount int
+	// refinementDivisor is the number of steps of a run per step between two refinements.
+	refinementDivisor int
 
 	// The rates are Muon's for the kernels, and Adam's for the tile.
 	momentum, generatorRate, positionRate, criticRate, tileRate float32
@@ -21,11 +23,11 @@ type plan struct {
 var (
 	// plainPlan is that of the -v2 models.
 	plainPlan = plan{
-		stepCount: 9000, maxPairCount: 768, refinementCount: 2,
+		stepCount: 9000, maxPairCount: 768, refinementCount: 2, refinementDivisor: 6,
 		momentum: 0.6, generatorRate: 0.025, criticRate: 0.025, tileRate: 0.004, tileInterval: 1,
 	}
 	layoutPlan = plan{
-		stepCount: 9000, maxPairCount: 512, refinementCount: 2, priorityShare: 0.35,
+		stepCount: 9000, maxPairCount: 512, refinementCount: 2, refinementDivisor: 4, priorityShare: 0.3,
 		momentum: 0.7, generatorRate: 0.03, positionRate: 0.0175, criticRate: 0.022, tileRate: 0.012, tileInterval: 4,
 	}
 )
@@ -51,14 +53,13 @@ func (r *run) adaptPlan() {
 		if r.pairs.Size > 2*cropSize { // sampleCrop then skips a third of the crops. See journal/teacher.md.
 			limit = limit * 2 / 3
 		}
-		const baseStepCount, stepsPerPair = 1100, 4
-		stepCount := baseStepCount + stepsPerPair*pairCount
+		// With two thirds of these steps, cuffs become narrow and the edges of fills rough.
+		const baseStepCount, stepsPerPair = 2000, 4
+		limit = min(limit, baseStepCount+stepsPerPair*pairCount)
 		// Only the critic teaches a periodic pattern. If it learns faster, the teacher may settle on blank paper or a fine grain.
 		if r.hasHatch {
-			stepCount, r.plan.momentum = stepCount*3/2, 0.6
-			r.plan.generatorRate, r.plan.positionRate, r.plan.criticRate = 0.025, 0.025, 0.015
+			r.plan.momentum, r.plan.generatorRate, r.plan.positionRate, r.plan.criticRate = 0.6, 0.025, 0.025, 0.015
 		}
-		limit = min(limit, stepCount)
 	}
 	r.plan.stepCount = cmp.Or(r.options.StepCount, min(r.plan.stepCount, limit))
 }

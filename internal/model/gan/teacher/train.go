@@ -47,9 +47,6 @@ type Result struct {
 	Proportions proportion.Parameters
 }
 
-// refinementDivisor is the number of steps of a run per step between two refinements.
-const refinementDivisor = 6
-
 // reportInterval is the number of steps between calls of Options.Report.
 const reportInterval = 25
 
@@ -174,7 +171,7 @@ func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Result, err 
 	for range shardCount {
 		r.shards = append(r.shards, r.newShard())
 	}
-	interval := r.plan.stepCount/refinementDivisor + 1
+	interval := r.plan.stepCount/r.plan.refinementDivisor + 1
 	for refinement := 1; refinement <= r.plan.refinementCount; refinement++ {
 		// A checkpoint of the step at which a refinement is due follows that refinement.
 		if end := refinement * interval; r.stepIndex < end && end < r.plan.stepCount {
