@@ -53,6 +53,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Identity and administration](identity.md)
 - [Coordinator throughput](coordinator-throughput.md)
 - [Reconnection storms and call floods](overload.md)
+- [The coordinator's limits on real processes](limits-on-real-processes.md)
 - [What one studio's requests cost](costly-requests.md)
 - [Calls that grew with the consortium and its history](size-and-age.md)
 

@@ -69,6 +69,26 @@ Each mix had its own upload of the same weights under a new key. With real photo
 With every second studio depositing per mix, the uploads fell from 205 to 5, the busiest uplink from 942 to 49 KB, and a node's CPU time from 25 to 18 ms per mix, against 15 without such studios.
 The trainings stay at 132: a generator that such a deposit has shaped serves only mixes that also have that partner, because the owner has agreed to no other.
 
+Keeping every generator of a partner, instead of the latest, would save 8 of 160 trainings among 12 studios, and 5 of 530 among 40 (simulated), so it was not built.
+
+Agents of 2f407166 can use a granted deposit, and still upload their own for each mix. With four of them among seven studios, all 60 mixes completed and the history verified.
+
+## What those two changes gain
+
+120 mixes in 8 s among 12 studios at 16 pixels, with uplinks of 1 Mbit/s and round trips of 100 ms, on 32 idle cores. Each cell is the range of three alternating runs, in seconds from the request to the
+stored generator. All mixes completed, and every history verified. The later build also has [the shared approvals](bugs/concurrent-approvals-time-out.md), which concern only the last row.
+
+| Load | Median before | After | p99 before | After |
+|---|---|---|---|---|
+| No changes | 0.14 | 0.14 | 0.31 to 0.38 | 0.34 to 0.37 |
+| The three busiest add pairs every 2 s | 0.18 to 0.19 | 0.18 | 0.34 to 0.37 | 0.33 to 0.39 |
+| They replace a name every 2 s | 0.24 to 0.26 | 0.14 to 0.15 | 0.81 to 0.87 | 0.35 |
+| Half have no offline use | 7.8 to 8.1 | 0.48 to 0.49 | 17.7 to 18.4 | 0.86 to 0.95 |
+| Half require approval, which a script gives at once | 13.6 to 13.9 | 0.89 to 0.91 | 24.1 to 24.7 | 1.23 to 1.25 |
+
+A grant needs three round trips, or 0.3 s, before any training: the request and its event at the partner, the grant and its event at the requester, and the download. An approval adds up to five for its commit,
+and one for the list of deposits under the new commit point. An addition made no request wait, because a mix's tasks preempt the update. A deleted pair still makes that studio's mixes wait for its whole one-time training.
+
 ## Which commit ends an upload
 
 Every commit changed the token, and adding a pair is a commit. A round sent up to 8.6 MB.

@@ -25,7 +25,7 @@ A mix includes a style only if you share it with every other studio in the mix.
 
 The agent leaves that summary at the coordinator as a deposit, so partners can use the style while your agent is off. Only
 the coordinator enforces your list and your vetoes at those times, and a withdrawal takes effect only once it has confirmed it.
-With --require-approval, or after "sketchmix studio share LIST --offline-use=false", the agent sends it for each mix instead.
+With --require-approval, or after "sketchmix studio share LIST --offline-use=false", the agent grants it to each mix instead.
 
 Your studio also sends training updates. Those of the built-in models are not trained on your sketches themselves, but they
 reveal the style approximately to the consortium's coordinator and to every studio in the mix. A mix that your own designers

@@ -37,7 +37,7 @@ func newStudioShareCommand() *cobra.Command {
 	flags.BoolVar(&options.requiresApproval, "require-approval", false,
 		"take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
 	flags.BoolVar(&options.allowsOfflineUse, "offline-use", false,
-		"let partners use the style while the agent is off; =false sends it for each mix instead (default: unchanged)")
+		"let partners use the style while the agent is off; =false grants it to each mix instead (default: unchanged)")
 	options.terms.addFlags(command)
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "change nothing, and list the mixes that the change would end")
 	return command

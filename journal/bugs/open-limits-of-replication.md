@@ -32,4 +32,5 @@ IDs: K14, K15, K16. They were recorded by the project's developers (models).
 - **Cost.** A follower that was down gets more references for which it has no copy. Each failure costs it 1 s and a reconnection, and
   suspends references for twice as long as the previous one.
 - **Open.** Beyond 60 s or 288 MiB of lag, the leader's link must still be faster than all uploads. A fix must fetch entries from the other
-  followers, which is a new part of the peer protocol and was not built. Test: `TestKnownBugLaggingFollowerGetsEveryEntryFromTheLeader`.
+  followers, which is a new part of the peer protocol and was not built. An earlier snapshot was considered instead. It helps only if less than 288 MiB arrive during its transfer, and such
+  a follower already gets one once it lags by 2 GiB. Test: `TestKnownBugLaggingFollowerGetsEveryEntryFromTheLeader`.
