@@ -36,6 +36,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Fewer products per training step](winograd-kernels.md)
 - [bfloat16 only where it is faster](bfloat16-by-vendor.md)
 - [The roofline of a requester's work](requester-roofline.md)
+- [The roofline of a deposit's training](deposit-roofline.md)
 
 ## Coordinator
 

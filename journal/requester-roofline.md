@@ -35,7 +35,7 @@ CPU time relative to the previous row, in three runs. All versions ran at once o
 | The verdict uses the fit's 20 crops and their embeddings, instead of 24 of its own | 0.93, 0.97, 0.96 | 0.81, 0.85, 0.81 |
 | The verdict's sketches of a kept generator are cached | 1.01, 1.01, 1.09 | 0.74, 0.74, 0.76 |
 
-The cache belongs to the trainer of one base, so a new base starts without it. It has up to 47 MB, which the agent's budget for loaded bases does not count.
+The cache belongs to the trainer of one base, so a new base starts without it.
 Each verification still fits the head to its mix's average, and compares the cached sketches with that discriminator.
 
 ## Fewer steps
@@ -74,14 +74,79 @@ that are verified against another style's discriminator.
 | Both passes over 10 batches at a time, which stay in L3 | 1% faster, and style distance 0.0475 against 0.0464 |
 | `protectBlankPaper` in vector kernels | No gain in five runs |
 
+## The second round
+
+The method of scoring is that of [deposit-roofline.md](deposit-roofline.md), and the processor a shared Zen 5.
+
+**The cost of 100 steps was no noise.** At 128 pixels, where it had been scored, it is 3 to 4%. At the model's 256 it is 10 to 17%. With 8 seeds that no tuning had used:
+
+| Requester; deposits | 14 tuning styles: distance at 256; 128; detail | 10 other styles | Marked poor, of 192 |
+|---|---|---|---|
+| 2f407166, 200 steps; earlier | 0.074; 0.049; 0.111 | 0.073; 0.045; 0.095 | 2 |
+| 09d6f8be, 100 steps; earlier | 0.087; 0.051; 0.113 | 0.081; 0.047; 0.096 | 0 |
+| Now; earlier | 0.083; 0.050; 0.115 | 0.076; 0.047; 0.096 | 0 |
+| **Now; present** | 0.075; 0.049; 0.106 | 0.072; 0.043; 0.096 | 0 |
+
+With present deposits the loss is won back on average, and with earlier ones about half of it. Wide bands and waves are still 15% worse than with 200 steps, and a pocket 28%. The 10 styles
+served to check the last decisions, but not the search. On a sheet of 6 styles, 2f407166 and the present code look the same (model-labelled).
+
+CPU time in ms of three runs, with 09d6f8be at the same time on another core of a busy host:
+
+| Style | GFLOP before; now | AVX-512 before | Now | AVX2 before | Now |
+|---|---|---|---|---|---|
+| New, without random strokes, as 7 of the peak's 10 are | 8.45; 5.5 | 125, 118, 117 | 79, 80, 66 | 216, 180, 187 | 139, 121, 121 |
+| New, with random strokes | 8.45; 8.8 | 130, 145, 141 | 125, 127, 121 | 201, 230, 223 | 233, 226, 211 |
+| Kept | 1.35; 0.7 | 16, 18, 16 | 10, 11, 10 | 32, 27, 31 | 20, 16, 16 |
+
+| Change | Gain by itself | Quality |
+|---|---|---|
+| An evolution strategy chose the rates, momentum and loss weights, from about 7,900 trainings. | 84 steps instead of 100 | 0.082; 0.050; 0.112 against 0.089; 0.051; 0.112 |
+| A style whose spectrum has a contrast below 0.08 gets flat noise planes, one sketch per step and no spectral loss. | About a fifth of a step, and 80 steps | At equal steps 0.056; 0.031; 0.085 against 0.061; 0.032; 0.086 |
+| The other styles get 120 steps instead of 90. | Costs a third more steps | Up to 10% for hatches and patterns |
+| Each deposit's side of the fit is cached, the coarse layers use every second row and column, and large batches are convolved in groups. | A kept style: 0.69 | Within 0.0015 in detail |
+| The verdict reuses the fit's encoding, the critic's features of a batch are stored, and the blank paper terms are vectors. | Not separated; 0.79 with the first row at 90 steps | The same mathematics |
+| A step copies its stored features first. | 0.98, 0.98, 0.97 | The same |
+
+The two caches of a base have up to 84 MB, which the agent's budget for loaded bases does not count.
+
+### What the search broke
+
+- It lowered the initial noise until a grid of dots faded away in 3 of 20 runs. None of 20 faded with more initial noise, which now only the hatches get.
+- It asked for crops on the garment only. Then 4 to 6 of 112 generators of bold pens drew a checkerboard in the backdrop's far corners, which they had never seen. The mean scores of the tuning styles did not
+  show it, and one held-out style did. With every eighth crop in a corner, the most ink on a backdrop fell from 2.2 gray levels to 0.3.
+
+### Why a task is slower in an agent
+
+One process repeated a new style under each condition. These are medians of seven, in ms, from three runs of each version.
+
+| Condition | 09d6f8be | Now | Page faults before; now |
+|---|---|---|---|
+| Warm | 139, 144, 158 | 120, 128, 136 | 2,200; 1,800 |
+| The caches are flushed first. | 141, 128, 113 | 124, 109, 129 | |
+| The heap was returned to the system. | 146, 164, 119 | 126, 144, 124 | 1,200; 1,800 |
+| **And the tapes are new.** | 210, 226, 182 | 169, 176, 177 | 25,600; 15,100 |
+
+Only new tapes count, and only for the first style after a pause. The rest is the host: the same loop of multiply-adds ran at 83 to 182 GFLOP/s within one minute.
+
+### Failed in the second round
+
+| Attempt | Result |
+|---|---|
+| Sampling the stored crops by their contrast | Within 2% |
+| Freezing the block in the first or the last third; no critic in the first quarter | 2 to 3% of style distance, as much as the steps that they would pay for |
+| 1 crop per step with 144 steps; 3 crops of 32 pixels | 6% worse at 256 pixels; stripes 0.153 against 0.097 |
+| A fit on 12 or 8 crops | Detail 0.001 or 0.005 worse |
+| The spectral loss in every second step | 1.6% worse, for 2% of the time |
+| A second search for the styles without random strokes | It overfitted: 0.070 against 0.063 on other styles. |
+
 ## What stands in the way
 
-Both kinds of style again run at about two thirds of the float32 peak, and no routine but the products has more than 7% of a new style's profile. A kept style is now
-almost only the fit, whose two passes through the U-Net are half of its operations. These gains are estimates from the profile.
+No routine has more than 11% of a new style's profile with AVX-512. With AVX2 the products have 44%, and run at about 100 GFLOP/s, which is near that peak. So AVX2 takes 1.5 to 1.9 times as long, and only fewer
+products would help. The styles of one requester share only the conversion of its crops, which is about 3%: every later value depends on the partner's weights. These gains are estimates.
 
 | Option | Expected gain |
 |---|---|
-| No identity filters and no second pass of a source layer in the fit. The sampling has removed eight ninths of both in the fine layers. | 2 ms per style |
-| Caching each deposit's own pass over the fixed crops | 5 ms per kept style, for 1.9 MB each |
+| Winograd F(4×4, 2×2) for the input layer | A tenth of a deposit's step with AVX2, and 4% of a new style |
+| No identity filters in the fit | A tenth of a kept style |
 | Winograd F(4, 5) along the rows of the sketch filters | 4% of a new style |
-| Keeping the tapes of an idle agent | The first style after a pause took 155 ms against 110, and its tapes allocate over 100 MB. |
+| Keeping the tapes of an idle agent | 45 ms of the first style, for 55 MB |
