@@ -112,6 +112,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Where the peak's time goes with deposits](peak-with-deposits.md)
 - [The round trips of a request](round-trips.md)
 - [Where the time goes at full size, and the limits](where-the-time-goes.md)
+- [The hard cases on separate machines](hard-cases-on-separate-machines.md)
 - [A demo that draws real photos](demo-on-real-photos.md)
 - [The slowest features outside training](feature-times.md)
 - [What the fixes since 178d49d cost](cost-of-the-fixes.md)
