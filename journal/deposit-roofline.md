@@ -65,6 +65,13 @@ no logo was recovered from one deposit (96 attempts) or from eight (48), and the
 The owner's verdict marked the same 6 of the 24 styles before and after. At 128 pixels, on 10 styles, both changes together took the scores from 0.067, 0.045 and 0.096 to 0.058, 0.047 and 0.087. All styles
 are procedural, as the public one is, and no hand-drawn set was scored.
 
+### What the average still does
+
+On 10 styles with present deposits, the detail error is 0.166 with the average zeroed, 0.105 with the public trunk in its place, **0.100** with the average, and 0.095 with the partner's own trunk.
+
+The public delta as a third set of filters in the fit removes the loss of mixed cohorts (0.107 to 0.096), and gains 3 to 5% in the others, for a third more filters. It is not used, because a requester
+would then hardly need the average, which the design requires to do real work. Subtracting the public delta from the average for an earlier deposit gives 0.101, but is code for old data only.
+
 ## The other changes
 
 | Change | Gain | Quality |
@@ -95,4 +102,3 @@ More than half of it does not depend on the deposit, but moving that before the 
 |---|---|
 | That half beside the deposit's training, if there are slots | A fifth of the stage, for about 115 MB. Nothing on a laptop. |
 | An update starts from its previous deposit. | Up to half of the distance steps |
-| The public delta as a third set of filters in a requester's fit | The loss of mixed cohorts, for a third more least squares |
