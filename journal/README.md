@@ -97,6 +97,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Scheduling across mixes](scheduling.md)
 - [Remote executors](remote-executors.md)
 - [Imports and one-time training on workers and several cores](onboarding-on-workers.md)
+- [From a join or a deleted pair to the first mix](onboarding-timeline.md)
 - [External trainers and large deltas](external-trainers.md)
 - [The local API](local-api.md)
 - [The designer's page](designer-page.md)
