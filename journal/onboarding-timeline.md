@@ -47,6 +47,10 @@ CPU-seconds on a shared Zen 5.
 In that agent, collections were 57% of the CPU time, because the heap could grow by only 15% and was full of pointers. It now grows by half of the memory with pointers, which
 changes nothing at 20,000 pairs. Renaming a directory of 1,000 of those pairs kept the deposit. A moved file is hashed again, and then takes the fingerprint of its bytes.
 
+Each scan was followed by a pause of ten times its duration, so a deletion soon after another change was noticed after up to 7.8 s, and later than by 2f407166, whose scans are
+shorter. The first 15 s of such pauses are now skipped. In one later run on the loaded Zen 5, the two deletions were noticed after 1.4 and 0.9 s. That run had three quarters
+of the teacher's steps, and took 55 s to the first mix and 51 s after the deletion.
+
 A studio of 100 A4 pairs on 1 slot has not regressed: its first mix took 53 CPU-seconds with 2f407166, 42 with 09d6f8be and 33 with 03743e00, at the same time.
 
 ## Not kept

@@ -43,13 +43,29 @@ func (p *preparer) RequireBase(ctx context.Context, modelName, styleName string)
 // FollowChanges scans soon after the watcher or a directory shows a change, whenever isNeeded is true, until ctx ends. The periodic
 // scan of a large data set would leave a deposit usable for half a minute after one of its pairs was deleted.
 func (g *uploadGuard) FollowChanges(ctx context.Context, isNeeded func() bool) {
-	// Files that keep changing cause scans in at most a tenth of the time.
-	const minInterval, intervalFactor = 250 * time.Millisecond, 10
-	for interval := minInterval; clock.Sleep(ctx, interval) == nil; {
+	var pacer checkPacer
+	for interval := minCheckInterval; clock.Sleep(ctx, interval) == nil; {
 		startTime := time.Now()
 		if isNeeded() {
 			_ = g.waitForCurrentScan(ctx) // It fails only when ctx ends.
 		}
-		interval = max(minInterval, min(g.config.MaxScanInterval, intervalFactor*time.Since(startTime)))
+		interval = pacer.computeInterval(time.Since(startTime), g.config.MaxScanInterval)
 	}
+}
+
+const minCheckInterval = 250 * time.Millisecond
+
+// checkPacer keeps the scans of files that keep changing to a tenth of the time, and delays none of the first few.
+type checkPacer struct {
+	// owedDuration is the idle time that the checks so far require, less that of the intervals.
+	owedDuration time.Duration
+}
+
+// computeInterval returns the time that follows a check of checkDuration.
+func (p *checkPacer) computeInterval(checkDuration, maxInterval time.Duration) time.Duration {
+	const intervalFactor, maxOwedDuration = 10, 15 * time.Second
+	p.owedDuration += min(maxInterval, intervalFactor*checkDuration)
+	interval := max(minCheckInterval, p.owedDuration-maxOwedDuration)
+	p.owedDuration = max(0, p.owedDuration-interval)
+	return interval
 }
