@@ -7,7 +7,7 @@ Release 88e3997 had an expected failure for each of these, and a redesign delete
 | load10/01: a restore of a backup that its home had not recorded ended later tokens, workers, models and sharing | Gone. A restore merges records, and needs no history of backups. | `TestRestoreOfAnUnrecordedBackupEndsNoLaterAccess` |
 | review10-join/03: a backup with a recreated `accounts.json` took a designer's earlier mixes | Gone, in either order and in a new home. A missing account is no removal. | `TestOldBackupWithRecreatedAccountsDisownsNoMix` |
 | operator10/03: a backup did not name what was lost before the agent's start | The records have a second copy, and a lost workspace is named. A lost model was not, and now is. | `TestBackupHoldsOrNamesWhatWasLostBeforeTheAgentStarted` |
-| operator10/03, for `identity/lan.pem` | Open, and listed again. The start creates another key, and no record says that one existed. No fix was attempted. | `TestKnownBugBackupOmitsALANKeyThatWasLostBeforeTheAgentStarted` |
+| operator10/03, for `identity/lan.pem` | [Fixed](bugs/lost-lan-key-is-replaced.md) by a second copy. | `TestLostLANKeyReturnsAtTheNextStart` |
 | rounds/02 | Listed again in docs/limits.md. A level's rules cannot change. | Expected failure in `TestRestartAfterATimerResetKeepsTheState` |
 | review10-core/04 | Listed again. Those releases keep no record of a recovery. | `TestKnownBugMajorityBelowLevel3GetsAFalseWarning` |
 | release-recovery | The missed certificate is fixed. The revocation that only lost nodes of 1dd2685 held is listed again, without a test: no other node can run beside those. | `TestRevocationCoversGenerationsLostWithoutATrace` |

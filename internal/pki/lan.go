@@ -17,10 +17,14 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 )
 
 const (
 	lanKeyFile = "lan.pem"
+	// lanKeyCopyFile replaces a lost lanKeyFile. Its leading dot keeps it out of backups.
+	lanKeyCopyFile = ".lan-copy.pem"
 	// lanLifetime and MaxClockError together stay below the 825 days that Apple's systems accept.
 	lanLifetime = 800 * 24 * time.Hour
 	// maxLANAddressCount bounds the earlier addresses that a certificate keeps.
@@ -42,12 +46,38 @@ func OpenLANIdentity(home string, extraHosts ...string) (*LANIdentity, error) {
 	identity := &LANIdentity{path: filepath.Join(GetIdentityDirectory(home), lanKeyFile)}
 	var err error
 	if identity.keyPair, err = readKeyPair(identity.path); errors.Is(err, fs.ErrNotExist) {
-		identity.keyPair, err = generateCertificate(newLANTemplate(nil), nil)
+		if identity.keyPair, err = readKeyPair(identity.getCopyPath()); err == nil {
+			err = writeKeyPair(identity.path, identity.keyPair)
+		} else {
+			identity.keyPair, err = generateCertificate(newLANTemplate(nil), nil)
+		}
 	}
 	if err != nil {
 		return nil, err
+	} else if err := identity.updateCertificate(slices.Concat(extraHosts, ListLANHosts())); err != nil {
+		return identity, err
 	}
-	return identity, identity.updateCertificate(slices.Concat(extraHosts, ListLANHosts()))
+	identity.updateCopy()
+	return identity, nil
+}
+
+// RemoveLANIdentity ends the LAN key of home. The copy is first, so that an interruption cannot make the removal look like a loss.
+func RemoveLANIdentity(home string) error {
+	if err := atomicfile.RemoveAll(filepath.Join(GetIdentityDirectory(home), lanKeyCopyFile)); err != nil {
+		return err
+	}
+	return atomicfile.RemoveAll(GetLANKeyPath(home))
+}
+
+func (l *LANIdentity) getCopyPath() string {
+	return filepath.Join(filepath.Dir(l.path), lanKeyCopyFile)
+}
+
+// updateCopy ignores a write error, because a full disk must not close the listeners. The next OpenLANIdentity tries again.
+func (l *LANIdentity) updateCopy() {
+	if copied, err := readKeyPair(l.getCopyPath()); err != nil || !copied.Leaf.Equal(l.keyPair.Leaf) {
+		_ = writeKeyPair(l.getCopyPath(), l.keyPair)
+	}
 }
 
 func newLANTemplate(hosts []string) *x509.Certificate {

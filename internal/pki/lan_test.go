@@ -106,3 +106,17 @@ func TestWorkerTokenPinsTheAgentKey(t *testing.T) {
 	_, err = requestOverTLS(t, other.GetWorkerTLS(), clientConfig)
 	require.ErrorContains(t, err, "not the agent of studio-01")
 }
+
+func TestOnlyARemovalEndsTheLANKey(t *testing.T) {
+	home, first := createLANIdentity(t)
+	require.NoError(t, os.Remove(GetLANKeyPath(home)))
+	repaired, err := OpenLANIdentity(home)
+	require.NoError(t, err)
+	require.Equal(t, first.GetFingerprint(), repaired.GetFingerprint())
+	require.FileExists(t, GetLANKeyPath(home))
+
+	require.NoError(t, RemoveLANIdentity(home))
+	replaced, err := OpenLANIdentity(home)
+	require.NoError(t, err)
+	require.NotEqual(t, first.HashPublicKey(), replaced.HashPublicKey())
+}

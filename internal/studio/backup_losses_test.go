@@ -2,7 +2,6 @@ package studio
 
 import (
 	"bytes"
-	"errors"
 	"image"
 	"image/png"
 	"os"
@@ -14,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
@@ -81,10 +80,17 @@ func TestBackupHoldsOrNamesWhatWasLostBeforeTheAgentStarted(t *testing.T) {
 	}
 }
 
-func TestKnownBugBackupOmitsALANKeyThatWasLostBeforeTheAgentStarted(t *testing.T) {
-	var violation error
-	if _, omissions := restartWithout(t, "identity/lan.pem"); !strings.Contains(omissions, "lan.pem") {
-		violation = errors.New("the backup lacks the key that the workers trust, and does not name it")
-	}
-	knownbug.ExpectFailure(t, "operator10/03", violation)
+func TestLostLANKeyReturnsAtTheNextStart(t *testing.T) {
+	studio := startStudioWithExternalModel(t)
+	studio.grantAccess()
+	studio.stopAgent()
+	path := pki.GetLANKeyPath(studio.config.Home)
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(path))
+	startAgents(studio)
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "the key that the workers trust was replaced")
+	require.Empty(t, studio.listBackupOmissions())
 }

@@ -141,7 +141,7 @@ func removeEnrollmentFiles(home string, keepsPin bool) error {
 	if !keepsPin {
 		names = append(names, pki.PinFile)
 	}
-	err = cmp.Or(err, account.DiscardOwnerToken(home))
+	err = cmp.Or(err, account.DiscardOwnerToken(home), pki.RemoveLANIdentity(home))
 	for _, name := range slices.Concat([]string{keyFile}, names) {
 		if err == nil && name != keyringFile && filepath.Ext(name) != ".model" {
 			err = atomicfile.RemoveAll(getIdentityPath(home, name))

@@ -31,7 +31,7 @@ func CheckTokensCanEnd(home string) error {
 // from its backup, or from a disk image, which leaves no trace. Its workers end with its key.
 func EndRestoredTokens(home string) error {
 	return useRecords(home, func(tables *records.Store) error {
-		return errors.Join(account.EndTokens(home, tables), atomicfile.RemoveAll(GetLANKeyPath(home)), atomicfile.RemoveAll(getRestoreMarkerPath(home)))
+		return errors.Join(account.EndTokens(home, tables), pki.RemoveLANIdentity(home), atomicfile.RemoveAll(getRestoreMarkerPath(home)))
 	})
 }
 
