@@ -468,9 +468,13 @@ type SetLocalSharingRequest struct {
 	// Change nothing, and only report ended_mixes.
 	IsDryRun bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	// If present, it replaces the style's description. A refused request changes neither the consent nor the description.
-	Description   *string `protobuf:"bytes,5,opt,name=description,proto3,oneof" json:"description,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Description *string `protobuf:"bytes,5,opt,name=description,proto3,oneof" json:"description,omitempty"`
+	// If present, the request is refused unless the style's description is this one, or already the new one.
+	BaseDescription *string `protobuf:"bytes,6,opt,name=base_description,json=baseDescription,proto3,oneof" json:"base_description,omitempty"`
+	// If present, the request is refused unless this says whether the style's offline use is allowed.
+	BaseAllowsOfflineUse *bool `protobuf:"varint,7,opt,name=base_allows_offline_use,json=baseAllowsOfflineUse,proto3,oneof" json:"base_allows_offline_use,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SetLocalSharingRequest) Reset() {
@@ -536,6 +540,20 @@ func (x *SetLocalSharingRequest) GetDescription() string {
 		return *x.Description
 	}
 	return ""
+}
+
+func (x *SetLocalSharingRequest) GetBaseDescription() string {
+	if x != nil && x.BaseDescription != nil {
+		return *x.BaseDescription
+	}
+	return ""
+}
+
+func (x *SetLocalSharingRequest) GetBaseAllowsOfflineUse() bool {
+	if x != nil && x.BaseAllowsOfflineUse != nil {
+		return *x.BaseAllowsOfflineUse
+	}
+	return false
 }
 
 type SetLocalSharingResponse struct {
@@ -1270,7 +1288,9 @@ type LedgerEntry struct {
 	// Set for a deposit, whose round is 0. So is its mix, unless it serves only one.
 	Deposit *DepositHeader `protobuf:"bytes,8,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	// An overhead entry of 0 bytes. The previous agent's last entries may be missing until it returns as the standby.
-	IsTakeover    bool `protobuf:"varint,9,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
+	IsTakeover bool `protobuf:"varint,9,opt,name=is_takeover,json=isTakeover,proto3" json:"is_takeover,omitempty"`
+	// An overhead entry of 0 bytes. The home has lost the earlier entries, which only a backup or the standby can return.
+	IsStateLoss   bool `protobuf:"varint,10,opt,name=is_state_loss,json=isStateLoss,proto3" json:"is_state_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1384,13 @@ func (x *LedgerEntry) GetDeposit() *DepositHeader {
 func (x *LedgerEntry) GetIsTakeover() bool {
 	if x != nil {
 		return x.IsTakeover
+	}
+	return false
+}
+
+func (x *LedgerEntry) GetIsStateLoss() bool {
+	if x != nil {
+		return x.IsStateLoss
 	}
 	return false
 }
@@ -1499,15 +1526,19 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x0fcompleted_count\x18\x02 \x01(\x04R\x0ecompletedCount\x12#\n" +
 	"\raborted_count\x18\x03 \x01(\x04R\fabortedCount\x12\x1f\n" +
 	"\vcpu_seconds\x18\x04 \x01(\x01R\n" +
-	"cpuSeconds\"\xcf\x01\n" +
+	"cpuSeconds\"\xec\x02\n" +
 	"\x16SetLocalSharingRequest\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x19\n" +
 	"\bbase_tag\x18\x03 \x01(\tR\abaseTag\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\x12%\n" +
-	"\vdescription\x18\x05 \x01(\tH\x00R\vdescription\x88\x01\x01B\x0e\n" +
-	"\f_description\"\xe8\x01\n" +
+	"\vdescription\x18\x05 \x01(\tH\x00R\vdescription\x88\x01\x01\x12.\n" +
+	"\x10base_description\x18\x06 \x01(\tH\x01R\x0fbaseDescription\x88\x01\x01\x12:\n" +
+	"\x17base_allows_offline_use\x18\a \x01(\bH\x02R\x14baseAllowsOfflineUse\x88\x01\x01B\x0e\n" +
+	"\f_descriptionB\x13\n" +
+	"\x11_base_descriptionB\x1a\n" +
+	"\x18_base_allows_offline_use\"\xe8\x01\n" +
 	"\x17SetLocalSharingResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x127\n" +
 	"\vended_mixes\x18\x02 \x03(\v2\x16.sketchmix.v1.LocalMixR\n" +
@@ -1553,7 +1584,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x11ReadLedgerRequest\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\"I\n" +
 	"\x12ReadLedgerResponse\x123\n" +
-	"\aentries\x18\x01 \x03(\v2\x19.sketchmix.v1.LedgerEntryR\aentries\"\x96\x02\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.sketchmix.v1.LedgerEntryR\aentries\"\xba\x02\n" +
 	"\vLedgerEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x10\n" +
 	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
@@ -1566,7 +1597,9 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"is_partial\x18\a \x01(\bR\tisPartial\x125\n" +
 	"\adeposit\x18\b \x01(\v2\x1b.sketchmix.v1.DepositHeaderR\adeposit\x12\x1f\n" +
 	"\vis_takeover\x18\t \x01(\bR\n" +
-	"isTakeover\"\x15\n" +
+	"isTakeover\x12\"\n" +
+	"\ris_state_loss\x18\n" +
+	" \x01(\bR\visStateLoss\"\x15\n" +
 	"\x13CreateBackupRequest\"?\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +

@@ -9,6 +9,6 @@ browser/owner 4, 5, 6, 9 and 10, found by an independent tester (a model).
 - **Fix.** The form is unsaved exactly while it differs from the stored settings. After a failed save, the next status decides what it says: saved,
   saved in part with what is in force, or not saved. The owner has then seen that state, so a repetition starts from it. A fresh status is compared
   before the first write. Terms that a save would not store are hidden, with the reason.
-- **Cost.** One more status per save. The description and the offline use are compared by the page, so two saves within one round trip can still both
-  succeed. Descriptions have no row in the history.
+- **Cost.** One more status per save. Two saves within one round trip needed
+  [a later fix](concurrent-saves.md). Descriptions have no row in the history.
 - **Test.** saving_test.go in internal/studio/web.

@@ -116,6 +116,23 @@ func (p *Publisher) UpdateDescriptions(studio *string, styles map[string]string)
 	if studio == nil && len(styles) == 0 {
 		return nil
 	}
+	return p.storeDescriptions(studio, styles, func(Descriptions) error { return nil })
+}
+
+// ReplaceDescription is UpdateDescriptions for one style. It changes nothing if CheckBase fails.
+func (p *Publisher) ReplaceDescription(style, text string, baseText *string) error {
+	return p.storeDescriptions(nil, map[string]string{style: text}, func(stored Descriptions) error { return stored.CheckBase(style, text, baseText) })
+}
+
+// CheckBase fails if text would replace a description of style other than baseText, which may be nil to replace any.
+func (d Descriptions) CheckBase(style, text string, baseText *string) error {
+	if baseText != nil && d.Styles[style] != *baseText && d.Styles[style] != text {
+		return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_CHANGED, "someone has changed this style's description meanwhile")
+	}
+	return nil
+}
+
+func (p *Publisher) storeDescriptions(studio *string, styles map[string]string, checkStored func(Descriptions) error) error {
 	defer p.RequestPublication()
 	return p.config.Records.Update(func(batch *records.Batch) error {
 		stored, _, err := descriptionTable.Get(batch, "")
@@ -125,7 +142,7 @@ func (p *Publisher) UpdateDescriptions(studio *string, styles map[string]string)
 			next.Styles[style], err = text, cmp.Or(err, ValidateDescription(text))
 		}
 		PutDescriptions(batch, next)
-		return cmp.Or(err, ValidateDescription(next.Studio), checkTotalSize(stored, next))
+		return cmp.Or(err, checkStored(stored), ValidateDescription(next.Studio), checkTotalSize(stored, next))
 	})
 }
 

@@ -64,6 +64,8 @@ type SharingCommand struct {
 	Sharing *apiv1.Sharing
 	// BaseTag, if set, is the policy.ComputeTag or the ComputeStatementTag of the consent that the owner has seen.
 	BaseTag string
+	// BaseAllowsOfflineUse, if set, is whether the owner has seen the style's offline use as allowed.
+	BaseAllowsOfflineUse *bool
 	// MayConfirm lets the command confirm the style in a stale home.
 	MayConfirm bool
 	// OnlyRestricts ignores whatever Sharing allows beyond the present consent.
@@ -81,7 +83,9 @@ func (c SharingCommand) Resolve(sharing *apiv1.Sharing) *apiv1.Sharing {
 
 // CheckBase fails if the consent has changed since the owner saw it.
 func (c SharingCommand) CheckBase(current *policy.Policy) error {
-	if !slices.Contains([]string{"", policy.ComputeTag(current.Sharing, c.Style), current.ComputeStatementTag(c.Style)}, c.BaseTag) {
+	allowsOfflineUse := current.GetOfflineUse(c.Style) == apiv1.OfflineUse_OFFLINE_USE_ALLOWED
+	if !slices.Contains([]string{"", policy.ComputeTag(current.Sharing, c.Style), current.ComputeStatementTag(c.Style)}, c.BaseTag) ||
+		(c.BaseAllowsOfflineUse != nil && *c.BaseAllowsOfflineUse != allowsOfflineUse) {
 		return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_CHANGED,
 			"someone has changed this style's sharing meanwhile, so nothing was saved")
 	}

@@ -49,6 +49,12 @@ func (s *agentService) SetSharing(
 	// An edit of the description is no decision to share the pairs.
 	command := decisions.SharingCommand{
 		Author: getCaller(ctx).Name, Style: style, Sharing: change.GetSharing(), BaseTag: change.GetBaseTag(), MayConfirm: change.Description == nil,
+		BaseAllowsOfflineUse: change.BaseAllowsOfflineUse,
+	}
+	if change.Description != nil {
+		if err := s.config.Catalog.GetDescriptions().CheckBase(style, change.GetDescription(), change.BaseDescription); err != nil {
+			return nil, err
+		}
 	}
 	next := proto.CloneOf(s.getSharing())
 	policy.ReplaceStyle(next, style, command.Resolve(next))
@@ -65,7 +71,7 @@ func (s *agentService) SetSharing(
 		}
 	}
 	if change.Description != nil {
-		if err := s.config.Catalog.UpdateDescriptions(nil, map[string]string{style: change.GetDescription()}); err != nil {
+		if err := s.config.Catalog.ReplaceDescription(style, change.GetDescription(), change.BaseDescription); err != nil {
 			return nil, fmt.Errorf("the sharing is saved and in force, but the description is not: %w", err)
 		}
 	}

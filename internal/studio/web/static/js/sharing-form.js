@@ -13,7 +13,7 @@ export function addStudioChoices(container, studios) {
   }
 }
 
-const isShared = ({ isSharedWithAll, studios }) => Boolean(isSharedWithAll || studios?.length);
+export const isShared = ({ isSharedWithAll, studios }) => Boolean(isSharedWithAll || studios?.length);
 const formatTerms = ({ terms }) => (terms?.forbidsExport ? describeTerms({ terms }) : "");
 
 /** Returns the settings of a LocalStyle. */

@@ -6,7 +6,7 @@ import { callAgent } from "./api.js";
 import { handleChange, handleSubmit, openDialog, runAction, showToast } from "./feedback.js";
 import { formatStyleName, parseMix } from "./mix.js";
 import {
-  addStudioChoices, areSettingsEqual, describeSettings, encodeSharing, fillForm, getSettings, hasConflict, readForm, renderTermsFields,
+  addStudioChoices, areSettingsEqual, describeSettings, encodeSharing, fillForm, getSettings, hasConflict, isShared, readForm, renderTermsFields,
 } from "./sharing-form.js";
 import { createStyleData } from "./style-data.js";
 import { createStyleUseList } from "./style-uses.js";
@@ -184,7 +184,8 @@ export function createSharingView(session, signal) {
     const isOfflineUseEdited = allowsOfflineUse !== getSettings(seen).allowsOfflineUse;
     const saveOfflineUse = () => callAgent("UpdatePolicy", { styleOfflineUse: { [request.style ?? ""]: allowsOfflineUse } });
     if (isOfflineUseEdited && !allowsOfflineUse) await saveOfflineUse(); // A restriction precedes any widening.
-    const response = await callAgent("SetSharing", request);
+    const isOfflineUseKept = isShared(settings.sharing) && !(isOfflineUseEdited && allowsOfflineUse);
+    const response = await callAgent("SetSharing", { ...request, baseAllowsOfflineUse: isOfflineUseKept ? allowsOfflineUse : undefined });
     if (isOfflineUseEdited && allowsOfflineUse) await saveOfflineUse();
     return response;
   }
@@ -196,7 +197,7 @@ export function createSharingView(session, signal) {
     if (latest.sharingTag !== seen.sharingTag || hasConflict(settings, getSettings(seen), getSettings(latest))) {
       await reportConflict("Your changes were not saved");
     }
-    const response = await storeSettings(request, settings, seen).catch(async (error) => {
+    const response = await storeSettings({ ...request, baseDescription: getSettings(latest).description }, settings, seen).catch(async (error) => {
       if (error.code === "SHARING_CHANGED") await reportConflict("Your changes were not saved in full");
       const message = error.code === "unreachable" ? `${error.message} The change may or may not have been saved.` : error.message;
       failedSave = { settings, message, isOutcomeUnknown: UNKNOWN_OUTCOME_CODES.includes(error.code), statusCount: requestedStatusCount };
