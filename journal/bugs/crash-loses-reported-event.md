@@ -6,6 +6,6 @@ code/10, found by an independent tester (a model).
 - **Cause.** `ReportEvent` only queued the event for the next 250 ms.
 - **Fix.** It syncs the event, and the holders' count and the takeover's marker change only afterwards. A crash between the two repeats the event.
 - **Elsewhere.** A scan reports held, delayed and copied pairs before it stores them (`TestHoldIsReportedBeforeItIsStored`). `pairs_shared` follows the
-  coordinator's confirmation, because it could be false before, so a crash during that call still loses it. The owner's history has the addition.
+  coordinator's confirmation, because it could be false before, and needed [a later fix](pairs-shared-event.md).
 - **Cost.** One fsync per such event.
 - **Tests.** `TestReportedEventOutlastsAnImmediatePowerLoss`.

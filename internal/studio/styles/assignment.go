@@ -74,6 +74,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 	if err != nil {
 		return nil, err
 	}
+	s.reportAdmissions()
 	base := s.config.Decisions.GetPolicy()
 	locations := base.Membership.ListLocations()
 	isLeaseUnconfirmed := s.keepVanishedStyles(ctx, found, locations)
@@ -122,13 +123,14 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 	for index, style := range identified {
 		var admissionErr error
 		if change := decision.Widenings[style.Name]; change != nil {
-			admissionErr = s.commitAdmission(ctx, base, restriction, &policypb.Record{
+			admitted := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, nil}
+			admissionErr = s.commitAdmission(ctx, base, admitted, restriction, &policypb.Record{
 				Kind: policypb.Kind_KIND_WIDENING, Author: command.author, Membership: change,
 				Summary: "added " + formatPairCount(countOutcomes(decision.Verdicts[style.Name], membership.Admitted)) + " to " + policy.DescribeStyle(style.Name),
 			})
+			s.reportAdmissions()
 		}
 		report := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, admissionErr}
-		report.reportEvents(true, s.config.ReportEvent)
 		assigned := s.applyVerdicts(style, report, decision, listDecodedContent)
 		assigned.outdatedRevision = s.findOutdatedRevision(style, report.verdicts, assigned.expectedIDs, listing.UnreadablePaths)
 		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style, assigned
@@ -153,7 +155,7 @@ func (s *scanner) recordAbsences(absences *membershippb.Change, decision *member
 }
 
 // commitAdmission commits widening unless the consent differs from that of base after restriction, for which it was decided.
-func (s *scanner) commitAdmission(ctx context.Context, base *policy.Policy, restriction, widening *policypb.Record) error {
+func (s *scanner) commitAdmission(ctx context.Context, base *policy.Policy, admitted styleReport, restriction, widening *policypb.Record) error {
 	decided := s.config.Decisions.GetPolicy()
 	if !decided.IsSynchronized {
 		return policy.ErrOffline
@@ -169,6 +171,7 @@ func (s *scanner) commitAdmission(ctx context.Context, base *policy.Policy, rest
 			s.requestScan()
 			return nil, errDecisionsChanged
 		}
+		s.storePendingAdmission(admitted)
 		return widening, nil
 	})
 }

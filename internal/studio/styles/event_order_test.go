@@ -1,12 +1,18 @@
 package styles
 
 import (
-	"errors"
+	"context"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 )
 
@@ -40,14 +46,61 @@ func TestHoldIsReportedBeforeItIsStored(t *testing.T) {
 	})
 }
 
-func TestKnownBugAdmissionIsStoredBeforeItsEvent(t *testing.T) {
+// lossyCoordinator loses the answer to a widening, and then answers nothing while isDown is set.
+type lossyCoordinator struct {
+	decisions.Coordinator
+	isDown, isCommitted atomic.Bool
+}
+
+func (c *lossyCoordinator) GetCommitPoint(ctx context.Context, known *apiv1.CommitPoint) (*apiv1.CommitPoint, error) {
+	if c.isDown.Load() && c.isCommitted.Load() {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return c.Coordinator.GetCommitPoint(ctx, known)
+}
+
+func (c *lossyCoordinator) CommitDecisions(
+	ctx context.Context, base *apiv1.CommitPoint, request *apiv1.CommitDecisionsRequest,
+) (*apiv1.CommitPoint, error) {
+	point, err := c.Coordinator.CommitDecisions(ctx, base, request)
+	if c.isDown.Load() && request.GetIsWidening() {
+		c.isCommitted.Store(true)
+		return nil, io.ErrUnexpectedEOF
+	}
+	return point, err
+}
+
+func TestAdmissionIsReportedOnceAfterALostAnswerAndARestart(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
-		var violation error
-		if !f.isReportedFirst(eventPairsShared, func() { f.writeDirectory(".", "main", "added") }) {
-			violation = errors.New("a crash after the admission would lose its event")
+		f.stopLibrary()
+		coordinator := &lossyCoordinator{Coordinator: f.coordinator}
+		var err error
+		f.decisions, err = decisions.Open(decisions.Config{Studio: "own", Store: f.records, Coordinator: coordinator, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		f.setOffline(false)
+		takeAdmissionEvents := func() []string {
+			f.advanceToNextScan()
+			return slices.DeleteFunc(f.takeEvents(), func(event string) bool { return !strings.HasPrefix(event, eventPairsShared) })
 		}
-		knownbug.ExpectFailure(t, "pairs-shared-event", violation)
+		f.takeEvents()
+
+		coordinator.isDown.Store(true)
+		f.writeDirectory(".", "main", "added")
+		for _, name := range []string{"added-1.png", "added-2.png"} { // Several pairs can be decoded, and so admitted, separately.
+			f.removeFiles("photos/main/" + name)
+			f.removeFiles("sketches/main/" + name)
+		}
+		f.restartLibrary()
+		require.Empty(t, takeAdmissionEvents())
+		require.True(t, coordinator.isCommitted.Load())
+		f.stopLibrary()
+		coordinator.isDown.Store(false)
+		require.NoError(t, f.decisions.Synchronize(t.Context()))
+		f.restartLibrary()
+		require.Len(t, takeAdmissionEvents(), 1)
+		f.restartLibrary()
+		require.Empty(t, takeAdmissionEvents())
 	})
 }

@@ -41,6 +41,8 @@ type directoryHistory struct {
 	SeenPairs    seenPairs
 	// ImportedSums holds, by style, the latest pairfiles.IdentifiedStyle.DigestSum that needed no further import.
 	ImportedSums map[string]uint64
+	// PendingAdmissions is by style.
+	PendingAdmissions map[string]pendingAdmission
 }
 
 type mount struct {
