@@ -189,8 +189,11 @@ type MixRequest struct {
 	UsesDeposits bool `protobuf:"varint,13,opt,name=uses_deposits,json=usesDeposits,proto3" json:"uses_deposits,omitempty"`
 	// The requester enforces MixSpec.member_terms. Otherwise a style with terms is refused. It is not stored.
 	EnforcesTerms bool `protobuf:"varint,20,opt,name=enforces_terms,json=enforcesTerms,proto3" json:"enforces_terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If a partner's terms have lowered a weight: the requested weights, encrypted like sealed_own_styles, in at most 8,192 bytes.
+	// A repeated request may differ in it. Dropped below feature level 5.
+	SealedRequestedWeights []byte `protobuf:"bytes,21,opt,name=sealed_requested_weights,json=sealedRequestedWeights,proto3" json:"sealed_requested_weights,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MixRequest) Reset() {
@@ -319,6 +322,13 @@ func (x *MixRequest) GetEnforcesTerms() bool {
 		return x.EnforcesTerms
 	}
 	return false
+}
+
+func (x *MixRequest) GetSealedRequestedWeights() []byte {
+	if x != nil {
+		return x.SealedRequestedWeights
+	}
+	return nil
 }
 
 // Share is one member's part of a blend.
@@ -1483,7 +1493,7 @@ var File_api_v1_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/v1/mix.proto\x12\fsketchmix.v1\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/terms.proto\"\xf1\x03\n" +
+	"\x10api/v1/mix.proto\x12\fsketchmix.v1\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/terms.proto\"\xab\x04\n" +
 	"\n" +
 	"MixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1503,7 +1513,8 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\rrefreshed_mix\x18\v \x01(\x04R\frefreshedMix\x128\n" +
 	"\x18allows_private_requester\x18\f \x01(\bR\x16allowsPrivateRequester\x12#\n" +
 	"\ruses_deposits\x18\r \x01(\bR\fusesDeposits\x12%\n" +
-	"\x0eenforces_terms\x18\x14 \x01(\bR\renforcesTerms\"T\n" +
+	"\x0eenforces_terms\x18\x14 \x01(\bR\renforcesTerms\x128\n" +
+	"\x18sealed_requested_weights\x18\x15 \x01(\fR\x16sealedRequestedWeights\"T\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1d\n" +
 	"\n" +

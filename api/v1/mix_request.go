@@ -4,7 +4,7 @@ package apiv1
 // it preceded an upgrade.
 func (x *MixRequest) AlignWithRecorded(recorded *MixRequest) {
 	x.IsRefresh, x.RefreshedMix = recorded.GetIsRefresh(), recorded.GetRefreshedMix()
-	x.AllowsPrivateRequester = recorded.GetAllowsPrivateRequester()
+	x.AllowsPrivateRequester, x.SealedRequestedWeights = recorded.GetAllowsPrivateRequester(), recorded.GetSealedRequestedWeights()
 	if recorded.GetDesignerId() == "" {
 		x.DesignerId = ""
 	}

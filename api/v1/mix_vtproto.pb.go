@@ -54,6 +54,11 @@ func (m *MixRequest) CloneVT() *MixRequest {
 		copy(tmpBytes, rhs)
 		r.SealedOwnStyles = tmpBytes
 	}
+	if rhs := m.SealedRequestedWeights; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.SealedRequestedWeights = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -473,6 +478,15 @@ func (m *MixRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SealedRequestedWeights) > 0 {
+		i -= len(m.SealedRequestedWeights)
+		copy(dAtA[i:], m.SealedRequestedWeights)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SealedRequestedWeights)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.EnforcesTerms {
 		i--
@@ -1677,6 +1691,10 @@ func (m *MixRequest) SizeVT() (n int) {
 	if m.EnforcesTerms {
 		n += 3
 	}
+	l = len(m.SealedRequestedWeights)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2496,6 +2514,40 @@ func (m *MixRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EnforcesTerms = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedRequestedWeights", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedRequestedWeights = append(m.SealedRequestedWeights[:0], dAtA[iNdEx:postIndex]...)
+			if m.SealedRequestedWeights == nil {
+				m.SealedRequestedWeights = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5793,6 +5845,37 @@ func (m *MixRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EnforcesTerms = bool(v != 0)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedRequestedWeights", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SealedRequestedWeights = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -180,7 +180,10 @@ func (r *Recorder) ObserveMix(spec *apiv1.MixSpec, status *apiv1.MixStatus, requ
 	defer r.mutex.Unlock()
 	record := &Record{Status: status, RequestTimeNs: requestTime.UnixNano()}
 	if recorded := r.liveSpecs[spec.GetNumber()]; recorded != spec && !proto.Equal(recorded, spec) {
-		record.Spec = spec
+		if record.Spec = spec; len(spec.GetRequest().GetSealedRequestedWeights()) > 0 { // The history of a member of release 2f407166 lacks them.
+			record.Spec = proto.CloneOf(spec)
+			record.Spec.Request.SealedRequestedWeights = nil
+		}
 	}
 	r.liveSpecs[spec.GetNumber()] = spec
 	if status.GetState().IsFinal() {

@@ -147,3 +147,14 @@ func BenchmarkRecordSmallUpload(b *testing.B) {
 		recorder.ObserveUploadResult(testHeader, digest, nil)
 	}
 }
+
+func TestHistoryOmitsTheRequestedWeightsThatAnOlderMemberDoesNotRecord(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "paris.jsonl")
+	recorder, spec := openTestRecorder(t, path), &apiv1.MixSpec{Number: 7, Request: &apiv1.MixRequest{Id: "coats", SealedRequestedWeights: []byte{1}}}
+	recorder.ObserveMix(spec, &apiv1.MixStatus{}, time.Unix(1, 0))
+	require.NoError(t, recorder.Close())
+	recorded := readRecords(t, path)[1].Spec.GetRequest()
+	require.Equal(t, "coats", recorded.GetId())
+	require.Empty(t, recorded.GetSealedRequestedWeights())
+	require.NotEmpty(t, spec.GetRequest().GetSealedRequestedWeights())
+}

@@ -17,7 +17,9 @@ const (
 	maxHeadKeyBytes = 2048
 	// maxSealedOwnStylesBytes holds 32 styles with the longest names.
 	maxSealedOwnStylesBytes = 4096
-	maxWeightPpm            = 1_000_000
+	// maxSealedRequestedWeightsBytes also holds the names of their studio, and the partners' styles.
+	maxSealedRequestedWeightsBytes = 8192
+	maxWeightPpm                   = 1_000_000
 	// queueRetryMs is the retry hint for a requester whose queue is full.
 	queueRetryMs = 60_000
 )
@@ -102,6 +104,12 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 	if m.HasLevel4() {
 		request.RefreshedMix, request.AllowsPrivateRequester = received.RefreshedMix, received.AllowsPrivateRequester && len(received.HeadKey) > 0
 		request.UsesDeposits = received.UsesDeposits
+	}
+	if m.HasLevel5() {
+		request.SealedRequestedWeights = received.SealedRequestedWeights
+		if err := checkLength("sealed_requested_weights", len(request.SealedRequestedWeights), maxSealedRequestedWeightsBytes); err != nil {
+			return nil, err
+		}
 	}
 	if m.hasLevel2() {
 		return request, copyLevel2Fields(request, received)

@@ -72,6 +72,9 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	if len(request.OwnStyles) == 0 {
 		request.Mix.SealedOwnStyles = []byte(undividedShare)
 	}
+	if request.Mix.SealedRequestedWeights, err = r.config.Keyring.SealRequestedWeights(request.Mix.GetId(), request.RequestedWeights); err != nil {
+		return nil, err
+	}
 	if err := r.storePendingRequest(request); err != nil {
 		return nil, err
 	}

@@ -98,6 +98,7 @@ func (r *Runner) trackMixLocked(latest *apiv1.Mix) (*liveMix, error) {
 	record, reported := &storepb.MixRecord{}, latest.GetStatus()
 	if r.isRequester(latest.GetSpec()) {
 		record.OwnStyles, record.IsBlendUnverified = r.findOwnStyles(latest.GetSpec()), r.isBlendUnverified(latest.GetSpec())
+		record.RequestedWeights = r.config.Keyring.OpenRequestedWeights(latest.GetSpec())
 	}
 	if mix != nil {
 		// The client has merged only the statuses of this process.

@@ -1,17 +1,16 @@
 package terms_test
 
 import (
-	"fmt"
-	"math"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 )
 
-func TestKnownBugRebuiltHomeRefreshesWithTheLoweredWeights(t *testing.T) {
+func TestRebuiltHomeRefreshesWithTheRequestedWeights(t *testing.T) {
 	studios := startStudios(t, "paris", "lagos")
 	paris, lagos := studios[0], studios[1]
 	restoreHome := paris.backUpHome()
@@ -21,9 +20,6 @@ func TestKnownBugRebuiltHomeRefreshesWithTheLoweredWeights(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the home lists both mixes", func() bool {
 		return len(studiotest.CallMethod(t, paris.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes()) == 2
 	})
-	var violation error
-	if weight := paris.refreshUnder(lagos, &apiv1.Terms{}, "second", "third").GetStyles()[1].GetWeight(); math.Abs(weight-0.6) > apiv1.ShareTolerance {
-		violation = fmt.Errorf("the refresh has the weight %g, expected the requested 0.6", weight)
-	}
-	knownbug.ExpectFailure(t, "rebuilt-weights", violation)
+	refreshed := paris.refreshUnder(lagos, &apiv1.Terms{}, "second", "third")
+	require.InDelta(t, 0.6, refreshed.GetStyles()[1].GetWeight(), apiv1.ShareTolerance)
 }
