@@ -126,6 +126,11 @@ func (h *Home) exchangeLease(ctx context.Context, decide func(*apiv1.AgentLease)
 		if err := h.probeDisk(); err != nil {
 			return nil, err
 		}
+	} else if request.Action == apiv1.LeaseAction_LEASE_ACTION_REMOVE_STANDBY {
+		removal := &requestedRemoval{KeyFingerprint: h.GetPeer().GetKeyFingerprint(), DirectoryID: h.directoryID}
+		if err := h.updateFile(func(file *leaseFile) { file.RequestedRemoval = removal }); err != nil {
+			return nil, err
+		}
 	}
 	request.Generation, request.Counter, request.Caller = lease.Generation, lease.Counter, h.describeSelf()
 	if lease, err = h.coordinator.UpdateLease(ctx, request); err != nil {
@@ -175,9 +180,6 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 		if peer := file.getPeer(); peer != nil && lease.FindHome(peer.KeyFingerprint) < 0 &&
 			lease.Generation == file.Lease.Generation && lease.Counter > 0 {
 			file.RemovedKeys = append(slices.Clip(file.RemovedKeys), peer.KeyFingerprint)
-			if !isOwnUpdate && file.DirectoryID != h.directoryID {
-				file.ForeignRemovedKeys = append(slices.Clip(file.ForeignRemovedKeys), peer.KeyFingerprint)
-			}
 		}
 		file.Lease, file.CandidateID = stored, candidateID
 		if peer := file.getPeer(); peer == nil {

@@ -55,8 +55,8 @@ type leaseFile struct {
 	HasPeerCopies   bool   `json:"has_peer_copies,omitempty"`
 	// RemovedKeys are those of the studio's former other homes.
 	RemovedKeys [][]byte `json:"removed_keys,omitempty"`
-	// ForeignRemovedKeys are the RemovedKeys whose removal this home has read as a copy of another directory. That one rotates the keys.
-	ForeignRemovedKeys [][]byte `json:"foreign_removed_keys,omitempty"`
+	// RequestedRemoval is the latest one. It is stored before that update is sent.
+	RequestedRemoval *requestedRemoval `json:"requested_removal,omitempty"`
 	// UnrecordedCounter is the last counter that release 2f407166, which kept no RemovedKeys, has stored, or 0. It is nil only in that release's files.
 	UnrecordedCounter *uint64 `json:"unrecorded_counter,omitempty"`
 	// CompleteTime is when this home was last known to have every confirmed write. It only informs the owner, and is zero until the

@@ -1,27 +1,26 @@
 package standby
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 )
 
-// rotateKeys covers every stored removal of this home's own, so a crash between a removal and its rotation only delays the latter.
-// A second rotation for another directory's removal would fork the chain of keys that partners follow.
+// requestedRemoval names a removed home, and the directory that has asked the coordinator to remove it.
+type requestedRemoval struct {
+	KeyFingerprint []byte `json:"key_fingerprint"`
+	DirectoryID    uint64 `json:"directory_id"`
+}
+
+// rotateKeys follows a stored removal that this directory has requested, so a crash between a removal and its rotation only delays the
+// latter. A second rotation, by a copy that only reads the removal, would fork the chain of keys that partners follow.
 func (h *Home) rotateKeys(current *term) error {
-	if current.RotateKeys == nil {
-		return nil
-	}
 	file := h.getFile()
-	for _, removedKey := range file.RemovedKeys {
-		if slices.ContainsFunc(file.ForeignRemovedKeys, func(foreign []byte) bool { return bytes.Equal(foreign, removedKey) }) {
-			continue
-		}
-		if err := current.RotateKeys(removedKey); err != nil {
-			return fmt.Errorf("replace the keys that a removed home has: %w", err)
-		}
+	removal := file.RequestedRemoval
+	if current.RotateKeys == nil || removal == nil || removal.DirectoryID != h.directoryID || !file.hasRemovedKey(removal.KeyFingerprint) {
+		return nil
+	} else if err := current.RotateKeys(removal.KeyFingerprint); err != nil {
+		return fmt.Errorf("replace the keys that a removed home has: %w", err)
 	}
 	return nil
 }

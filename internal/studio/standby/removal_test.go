@@ -1,6 +1,9 @@
 package standby
 
 import (
+	"context"
+	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,35 +11,57 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
+// removingCoordinator takes every update for the removal of the standby.
+type removingCoordinator struct{ lease *apiv1.AgentLease }
+
+func (c *removingCoordinator) GetLease(context.Context) (*apiv1.AgentLease, error) {
+	return c.lease, nil
+}
+
+func (c *removingCoordinator) UpdateLease(context.Context, *apiv1.UpdateLeaseRequest) (*apiv1.AgentLease, error) {
+	c.lease = &apiv1.AgentLease{Counter: c.lease.Counter + 1}
+	return c.lease, nil
+}
+
+func (*removingCoordinator) Close() {}
+
 func TestOnlyTheRemovingDirectoryRotatesKeys(t *testing.T) {
 	t.Parallel()
-	const originalID, copyID = 1, 3
+	const originalID, copyID, otherCopyID = 1, 3, 4
 	ownKey, peerKey := []byte("laptop"), []byte("desk")
-	for name, test := range map[string]struct {
-		directoryID uint64
-		isOwnUpdate bool
-		expected    [][]byte
-	}{
-		"own removal":                 {originalID, true, [][]byte{peerKey}},
-		"own removal without a reply": {originalID, false, [][]byte{peerKey}},
-		"removal by a copy":           {copyID, true, [][]byte{peerKey}},
-		"copy from before a removal":  {copyID, false, nil},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			homes := []*apiv1.StudioHome{{KeyFingerprint: ownKey, DirectoryId: originalID}, {KeyFingerprint: peerKey}}
-			file := leaseFile{KeyFingerprint: ownKey, DirectoryID: originalID, Lease: &apiv1.AgentLease{Counter: 1, Homes: homes}}
-			home := newHome(ownKey, test.directoryID, file, nil)
-			home.writeFile = func(leaseFile) error { return nil }
-			require.NoError(t, home.storeLease(&apiv1.AgentLease{Counter: 2}, test.isOwnUpdate))
-			require.True(t, home.getFile().hasRemovedKey(peerKey))
-
-			var rotatedKeys [][]byte
-			require.NoError(t, home.rotateKeys(&term{Agent: Agent{RotateKeys: func(removedKey []byte) error {
+	for _, removingID := range []uint64{originalID, copyID} {
+		homes := []*apiv1.StudioHome{{KeyFingerprint: ownKey, DirectoryId: originalID}, {Name: "desk", KeyFingerprint: peerKey}}
+		cluster := &removingCoordinator{&apiv1.AgentLease{Counter: 1, Homes: homes}}
+		files := []leaseFile{{KeyFingerprint: ownKey, DirectoryID: originalID, Lease: cluster.lease}}
+		var rotatedKeys [][]byte
+		openHome := func(directoryID uint64, file leaseFile) *Home {
+			home := newHome(ownKey, directoryID, file, cluster)
+			home.config.Logger, home.writeFile = slog.New(slog.DiscardHandler), func(next leaseFile) error {
+				files = append(files, next)
+				return nil
+			}
+			rotatedKeys, home.term = nil, &term{Agent: Agent{Instances: []uint64{1}, RotateKeys: func(removedKey []byte) error {
 				rotatedKeys = append(rotatedKeys, removedKey)
 				return nil
-			}}}))
-			require.Equal(t, test.expected, rotatedKeys)
-		})
+			}}}
+			return home
+		}
+		isRotatedAfterAStart := func(directoryID uint64, file leaseFile) bool {
+			home := openHome(directoryID, file)
+			home.RefreshRole(t.Context())
+			require.True(t, home.getFile().hasRemovedKey(peerKey))
+			require.NoError(t, home.rotateKeys(home.term))
+			return len(rotatedKeys) > 0
+		}
+		require.NoError(t, openHome(removingID, files[0]).RemoveStandby(t.Context(), "desk"))
+		require.Equal(t, [][]byte{peerKey}, rotatedKeys)
+
+		written := slices.Clone(files)
+		require.True(t, isRotatedAfterAStart(removingID, written[len(written)-2]), "a crash before the answer is stored")
+		require.True(t, isRotatedAfterAStart(removingID, written[len(written)-1]), "a crash before the rotation")
+		require.False(t, isRotatedAfterAStart(originalID, written[0]), "a disk image from before the removal")
+		for index, file := range written {
+			require.False(t, isRotatedAfterAStart(otherCopyID, file), "a backup after %d writes of the removal", index)
+		}
 	}
 }
