@@ -29,9 +29,10 @@ type ledgerLine struct {
 	Digest    string    `json:"sha256,omitempty"`
 	IsPartial bool      `json:"is_partial,omitempty"`
 	// Style and Model are set for a deposit.
-	Style      *string `json:"style,omitempty"`
-	Model      string  `json:"model,omitempty"`
-	IsTakeover bool    `json:"is_takeover,omitempty"`
+	Style       *string `json:"style,omitempty"`
+	Model       string  `json:"model,omitempty"`
+	IsTakeover  bool    `json:"is_takeover,omitempty"`
+	IsStateLoss bool    `json:"is_state_loss,omitempty"`
 }
 
 func newStudioLedgerCommand() *cobra.Command {
@@ -71,7 +72,7 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 	for stream.Receive() {
 		for _, entry := range stream.Msg().GetEntries() {
 			line := ledgerLine{time.UnixMilli(entry.GetUnixMs()), "delta", entry.GetMix(), entry.GetRound(), entry.GetTensors(),
-				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest()), entry.GetIsPartial(), nil, "", entry.GetIsTakeover()}
+				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest()), entry.GetIsPartial(), nil, "", entry.GetIsTakeover(), entry.GetIsStateLoss()}
 			contents := strings.Join(line.Tensors, ",")
 			if line.IsPartial {
 				contents += " (partial)"
@@ -87,6 +88,8 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 			} else if line.Mix == 0 {
 				if line.Kind, contents = "overhead", "(overhead: TLS, framing, heartbeats, requests)"; line.IsTakeover {
 					contents = "(takeover: the previous agent's last entries may be missing until it returns)"
+				} else if line.IsStateLoss {
+					contents = "(state/ was lost: the earlier entries are missing, unless a backup or the standby has returned them)"
 				}
 				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes, contents)
 			} else {

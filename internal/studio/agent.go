@@ -106,8 +106,9 @@ func (a *Agent) openComponents() error {
 	if err := restrictStateDirectory(pki.GetStateDirectory(a.config.Home), os.Chmod); err != nil {
 		return err
 	}
-	if a.store.IsNew() && mixes.HasRegisteredInstance(a.config.Home) {
-		if err := a.store.SkipLostEventSequences(); err != nil {
+	hasLostState := a.store.IsNew() && mixes.HasRegisteredInstance(a.config.Home)
+	if hasLostState {
+		if err := a.markStateLoss(); err != nil {
 			return err
 		}
 	}
@@ -118,6 +119,9 @@ func (a *Agent) openComponents() error {
 		if err := open(); err != nil {
 			return err
 		}
+	}
+	if hasLostState { // The hook of a new store begins with the first event after its opening.
+		return a.detector.StoreEvent("state_lost", stateLossMessage)
 	}
 	return nil
 }

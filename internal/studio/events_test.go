@@ -45,6 +45,9 @@ func TestEndWhileStoppedIsAnEventButHistoryIsNot(t *testing.T) {
 	absent.restartWithout()
 	absent.waitForHistory()
 	require.NoError(t, absent.agent.store.VisitEvents(0, math.MaxInt64, func(event *storepb.Event) error {
+		if event.GetEvent().GetKind() == "state_lost" {
+			return nil
+		}
 		return fmt.Errorf("unexpected event %v", event.GetEvent())
 	}))
 }

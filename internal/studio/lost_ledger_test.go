@@ -1,18 +1,31 @@
 package studio
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-func TestKnownBugLossOfTheLedgerIsNotReported(t *testing.T) {
-	studio, omissions := restartWithout(t, "state")
-	var violation error
-	if !strings.Contains(omissions+studio.getStatus().String(), "ledger") {
-		violation = errors.New("neither the status nor a backup names the lost ledger")
+func TestLedgerAndEventReportTheLossOfTheState(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	countMarks := func() (markCount int) {
+		require.NoError(t, studio.agent.store.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
+			if entry.GetIsStateLoss() {
+				markCount++
+			}
+			return nil
+		}))
+		return markCount
 	}
-	knownbug.ExpectFailure(t, "lost-ledger", violation)
+	startAgents(studio)
+	require.Zero(t, countMarks())
+	studio.restartWithout()
+	require.Equal(t, 1, countMarks())
+	studio.waitForEvent("state_lost")
+	studio.stopAgent()
+	startAgents(studio)
+	require.Equal(t, 1, countMarks())
 }

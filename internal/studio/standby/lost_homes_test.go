@@ -146,3 +146,22 @@ func TestOutdatedHomeOfThePreviousReleaseKeepsALaterStandby(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugOutdatedHomeOfThePreviousReleaseRevivesAStandbyAfterARosterRestore(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		outdated := getLocked(s, laptop.copyDirectoryLocked)
+		added := laptop.replaceStandby()
+		laptop.stop(false)
+		added.stop(false)
+		desk.stop(false)
+		outdated.file.UnrecordedCounter, outdated.file.DirectoryID = nil, outdated.directoryID // an original, as stored by 2f407166
+		s.runLocked(func() { s.confirmed = nil; s.restoreLeaseLocked(newRosterLease(laptop, added)) })
+		outdated.startProcess()
+		time.Sleep(time.Minute)
+		var violation error
+		if getLocked(s, desk.isEnrolledLocked) {
+			violation = errors.New("the removed standby has replaced its successor")
+		}
+		knownbug.ExpectFailure(s.t, "roster-standby", violation)
+	})
+}
