@@ -1414,9 +1414,11 @@ type StartMixRequest struct {
 	// and no maximum share, and the agent makes deposits.
 	AssumedImageSize uint32 `protobuf:"varint,2,opt,name=assumed_image_size,json=assumedImageSize,proto3" json:"assumed_image_size,omitempty"`
 	// At most one for each member. The node sets their mix.
-	Deposits      []*GetDepositRequest `protobuf:"bytes,3,rep,name=deposits,proto3" json:"deposits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deposits []*GetDepositRequest `protobuf:"bytes,3,rep,name=deposits,proto3" json:"deposits,omitempty"`
+	// The node omits the answer for each of these members unless its held_digest is current, because another call may bring the same bytes.
+	MembersWithoutDownload []uint32 `protobuf:"varint,4,rep,packed,name=members_without_download,json=membersWithoutDownload,proto3" json:"members_without_download,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StartMixRequest) Reset() {
@@ -1466,6 +1468,13 @@ func (x *StartMixRequest) GetAssumedImageSize() uint32 {
 func (x *StartMixRequest) GetDeposits() []*GetDepositRequest {
 	if x != nil {
 		return x.Deposits
+	}
+	return nil
+}
+
+func (x *StartMixRequest) GetMembersWithoutDownload() []uint32 {
+	if x != nil {
+		return x.MembersWithoutDownload
 	}
 	return nil
 }
@@ -2770,11 +2779,12 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05model\x18\x01 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\x12)\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x13.sketchmix.v1.ChunkR\x05chunk\"F\n" +
 	"\x10CreateMixRequest\x122\n" +
-	"\arequest\x18\x01 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\"\xb0\x01\n" +
+	"\arequest\x18\x01 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\"\xea\x01\n" +
 	"\x0fStartMixRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12,\n" +
 	"\x12assumed_image_size\x18\x02 \x01(\rR\x10assumedImageSize\x12;\n" +
-	"\bdeposits\x18\x03 \x03(\v2\x1f.sketchmix.v1.GetDepositRequestR\bdeposits\"\xd4\x01\n" +
+	"\bdeposits\x18\x03 \x03(\v2\x1f.sketchmix.v1.GetDepositRequestR\bdeposits\x128\n" +
+	"\x18members_without_download\x18\x04 \x03(\rR\x16membersWithoutDownload\"\xd4\x01\n" +
 	"\x10StartMixResponse\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12<\n" +
 	"\acatalog\x18\x02 \x01(\v2\".sketchmix.v1.ListPartnersResponseR\acatalog\x12!\n" +

@@ -45,7 +45,7 @@ func (s *service) startMix(ctx context.Context, request *apiv1.StartMixRequest, 
 	if err := stream.Send(&apiv1.StartMixResponse{Mix: result.Mix}); err != nil || status.GetVersion() == 0 || status.GetState().IsFinal() {
 		return err
 	}
-	return s.sendDeposits(ctx, result.Mix.GetSpec().GetNumber(), request.GetDeposits(), stream)
+	return s.sendDeposits(ctx, result.Mix.GetSpec().GetNumber(), request, stream)
 }
 
 // findContradictingCatalog returns the partners' entries if one could change a plan for imageSize, and otherwise nil. With them, it reports
@@ -85,7 +85,8 @@ func isUnrestricted(partner *apiv1.Partner, share *apiv1.Share, imageSize uint32
 }
 
 // sendDeposits proposes the deliveries together, so that they share a write of the log, and holds one deposit at a time.
-func (s *service) sendDeposits(ctx context.Context, mix uint64, requests []*apiv1.GetDepositRequest, stream *startMixStream) error {
+func (s *service) sendDeposits(ctx context.Context, mix uint64, start *apiv1.StartMixRequest, stream *startMixStream) error {
+	requests := start.GetDeposits()
 	isRecorded := make([]bool, len(requests))
 	var proposals sync.WaitGroup
 	for index, request := range requests {
@@ -101,7 +102,9 @@ func (s *service) sendDeposits(ctx context.Context, mix uint64, requests []*apiv
 		if err != nil {
 			continue
 		}
-		err = stream.Send(&apiv1.StartMixResponse{MemberIndex: request.GetMemberIndex(), Deposit: response})
+		if len(response.GetDelta()) == 0 || !slices.Contains(start.GetMembersWithoutDownload(), request.GetMemberIndex()) {
+			err = stream.Send(&apiv1.StartMixResponse{MemberIndex: request.GetMemberIndex(), Deposit: response})
+		}
 		if release(); err != nil {
 			return err
 		}

@@ -78,6 +78,11 @@ func TestStartMixChecksTheCatalogueAndDeliversTheDeposits(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{0, 1, 1}, reported.GetUsage().GetDeliveryCounts())
 
+	request.MembersWithoutDownload = []uint32{1, 2}
+	_, indexes, _ = startMix()
+	require.Equal(t, []int{2}, indexes, "an answer with a download is omitted")
+	request.MembersWithoutDownload = nil
+
 	_, err = studios[2].CommitDecisions(ctx, point, &apiv1.CommitDecisionsRequest{WithdrawnStyles: []string{""}})
 	require.NoError(t, err)
 	repeated, indexes, _ := startMix()

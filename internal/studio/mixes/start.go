@@ -22,6 +22,7 @@ func (r *Runner) startMix(ctx context.Context, request Request) (*apiv1.Mix, *pa
 	prefetch := r.partners.BeginPrefetch(request.Mix)
 	mix, deposits, err := r.client.StartMix(ctx, &apiv1.StartMixRequest{
 		Request: request.Mix, AssumedImageSize: uint32(request.AssumedImageSize), Deposits: prefetch.ListRequests(),
+		MembersWithoutDownload: prefetch.ListMembersWithoutDownload(),
 	})
 	if err != nil || mix.GetStatus().GetVersion() == 0 {
 		prefetch.FinishDeliveries()

@@ -234,8 +234,8 @@ func (r *partnerRun) takeDownload(kept *storepb.KeptStyle) {
 	}
 }
 
-// requestDelivery records the use of the deposit, and downloads it unless the run has it or source, which may be nil, brings it. It reports
-// whether the generator of source may be reused.
+// requestDelivery records the use of the deposit, and reports whether the generator of source may be reused. If source is nil, it
+// downloads the deposit unless the run has it.
 func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAllowed bool, err error) {
 	start := time.Now()
 	request, response, err := r.fetchDelivery(ctx, source)
@@ -261,7 +261,7 @@ func (r *partnerRun) fetchDelivery(ctx context.Context, source *flight) (*apiv1.
 	if source != nil {
 		request.OriginMix, request.CanDiscardGenerator = source.originMix, true
 	}
-	isHeld := r.download != nil || source != nil && bytes.Equal(source.digest, r.digest)
+	isHeld := r.download != nil || source != nil // After a refusal of source, another mix's training may bring the deposit.
 	prefetched, originMix := r.prefetch.takeDelivery(ctx, r.memberIndex)
 	if !bytes.Equal(prefetched.GetDeposit().GetDigest(), r.digest) {
 		prefetched = nil

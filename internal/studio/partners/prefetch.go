@@ -19,11 +19,15 @@ type Prefetch struct {
 	// deliveries is by member index, and immutable.
 	deliveries map[int]*prefetchedDelivery
 	requests   []*apiv1.GetDepositRequest
+	// membersWithoutDownload is the field of apiv1.StartMixRequest.
+	membersWithoutDownload []uint32
 }
 
 type prefetchedDelivery struct {
 	fileName string
 	request  *apiv1.GetDepositRequest
+	// mayDownload is set for one delivery of a file at a time, because any held_digest can be outdated.
+	mayDownload bool
 	// response receives at most one value, and is then closed.
 	response  chan *apiv1.GetDepositResponse
 	closeOnce sync.Once
@@ -52,7 +56,7 @@ func (t *prefetchTable) findPrefetch(mixID string) *Prefetch {
 func (t *prefetchTable) isDownloadingLocked(fileName string) bool {
 	for _, prefetch := range t.byMixID {
 		for _, delivery := range prefetch.deliveries {
-			if delivery.fileName == fileName && len(delivery.request.GetHeldDigest()) == 0 {
+			if delivery.fileName == fileName && delivery.mayDownload {
 				return true
 			}
 		}
@@ -72,11 +76,15 @@ func (l *Learner) BeginPrefetch(request *apiv1.MixRequest) *Prefetch {
 	prefetch := &Prefetch{table: table, mixID: request.GetId(), deliveries: map[int]*prefetchedDelivery{}}
 	for index := 1; index < len(request.GetCohort()); index++ {
 		fileName := formatFileName(request, index)
-		guess := l.guessDelivery(request, index, fileName)
-		if len(guess.GetHeldDigest()) == 0 && table.isDownloadingLocked(fileName) {
+		guess, mayDownload := l.guessDelivery(request, index, fileName), !table.isDownloadingLocked(fileName)
+		if !mayDownload && len(guess.GetHeldDigest()) == 0 {
 			continue // The mix will wait for the other's training, which hides its own call.
+		} else if !mayDownload {
+			prefetch.membersWithoutDownload = append(prefetch.membersWithoutDownload, uint32(index))
 		}
-		prefetch.deliveries[index] = &prefetchedDelivery{fileName: fileName, request: guess, response: make(chan *apiv1.GetDepositResponse, 1)}
+		prefetch.deliveries[index] = &prefetchedDelivery{
+			fileName: fileName, request: guess, mayDownload: mayDownload, response: make(chan *apiv1.GetDepositResponse, 1),
+		}
 		prefetch.requests = append(prefetch.requests, guess)
 	}
 	// The answers without a download are short, and go first.
@@ -113,6 +121,14 @@ func (p *Prefetch) ListRequests() []*apiv1.GetDepositRequest {
 		return nil
 	}
 	return p.requests
+}
+
+// ListMembersWithoutDownload returns the value of StartMixRequest.members_without_download.
+func (p *Prefetch) ListMembersWithoutDownload() []uint32 {
+	if p == nil {
+		return nil
+	}
+	return p.membersWithoutDownload
 }
 
 // AddDelivery takes the verified answer to one of ListRequests.

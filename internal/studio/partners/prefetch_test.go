@@ -1,7 +1,10 @@
 package partners
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +24,10 @@ func (f *fixture) prefetchDeliveries(t *testing.T, task Task) {
 	for _, request := range prefetch.ListRequests() {
 		request = request.CloneVT()
 		request.Mix = task.Mix.GetSpec().GetNumber()
+		if isHeld := bytes.Equal(request.GetHeldDigest(), task.findDigest(int(request.GetMemberIndex()))); !isHeld &&
+			slices.Contains(prefetch.ListMembersWithoutDownload(), request.GetMemberIndex()) {
+			continue
+		}
 		response, err := f.UseDeposit(t.Context(), request)
 		require.NoError(t, err)
 		prefetch.AddDelivery(int(request.GetMemberIndex()), response)
@@ -100,4 +107,29 @@ func TestConcurrentRequestsPrefetchADepositOnce(t *testing.T) {
 		first.Release()
 		require.Len(t, f.beginPrefetch(f.addMix("b", 1)).ListRequests(), 1)
 	})
+}
+
+func TestConcurrentMixesDownloadAChangedDepositOnce(t *testing.T) {
+	for name, revision := range map[string]uint64{"new revision": 2, "same revision after a withdrawal": 1} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.learnStyle(t, f.addMix("b", 1))
+				var tasks []Task
+				for range 5 {
+					task := f.addMix("b", revision)
+					task.Receipt.Contributions[0].Digest = []byte("changed")
+					f.isRefused[[2]uint64{task.Mix.GetSpec().GetNumber(), 1}] = true
+					f.prefetchDeliveries(t, task)
+					tasks = append(tasks, task)
+				}
+				var group sync.WaitGroup
+				for _, task := range tasks {
+					group.Go(func() { _, _ = f.LearnPartners(t.Context(), task) })
+					time.Sleep(time.Millisecond)
+				}
+				group.Wait()
+				require.Equal(t, []int{2, 2}, []int{f.downloadCount, f.trainingCount})
+			})
+		})
+	}
 }
