@@ -50,12 +50,11 @@ func (r *run) adaptPlan() {
 	pairCount := r.pairs.GetCount()
 	limit := maxStepsPerPair * pairCount
 	if r.options.HasLayout {
-		if r.pairs.Size > 2*cropSize { // sampleCrop then skips a third of the crops. See journal/teacher.md.
-			limit = limit * 2 / 3
-		}
 		// With two thirds of these steps, cuffs become narrow and the edges of fills rough.
-		const baseStepCount, stepsPerPair = 2000, 4
-		limit = min(limit, baseStepCount+stepsPerPair*pairCount)
+		const baseStepCount, stepsPerPair = 3000, 6
+		if limit = min(limit, baseStepCount+stepsPerPair*pairCount); r.pairs.Size > 2*cropSize {
+			limit = limit * 2 / 3 // sampleCrop then skips a third of the crops. See journal/teacher.md.
+		}
 		// Only the critic teaches a periodic pattern. If it learns faster, the teacher may settle on blank paper or a fine grain.
 		if r.hasHatch {
 			r.plan.momentum, r.plan.generatorRate, r.plan.positionRate, r.plan.criticRate = 0.6, 0.025, 0.025, 0.015
