@@ -10,6 +10,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Trunk, heads and the adversarial rounds](trunk-design.md)
 - [Training method](training-method.md)
 - [The one-time stage for real photos](teacher.md)
+- [The speed of a color style's one-time training](one-time-training-speed.md)
 - [Training from deposits](deposit-method.md)
 - [The requester of a mix of deposits, and its reuse](reuse.md)
 - [Layout planes](layout-planes.md)
