@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -22,7 +23,7 @@ func (n *node) updateModels(ctx context.Context, onInitialized func()) error {
 		hasLevel := false
 		// View fails only until the state is loaded.
 		_ = n.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
-			if hasLevel = machine.GetFeatureLevel() == apiv1.MaxFeatureLevel; hasLevel {
+			if hasLevel = machine.GetFeatureLevel() >= cmp.Or(n.config.SupportedLevel, apiv1.MaxFeatureLevel); hasLevel {
 				command = n.findModelCommand(machine)
 			} else if len(machine.ListManifests()) > 0 {
 				onInitialized()

@@ -53,6 +53,8 @@ type Config struct {
 	Release string
 	// ShouldTuneHeap lets the node control the garbage collector of its process.
 	ShouldTuneHeap bool
+	// SupportedLevel, if set, holds a new cluster at that feature level. Tests of agents during an upgrade use it.
+	SupportedLevel uint32
 }
 
 type node struct {
@@ -167,7 +169,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 		prometheus.CounterOpts{Name: "sketchmix_dropped_log_lines_total", Help: "Log lines that standard error did not accept."},
 		func() float64 { return float64(logwriter.Stderr.GetDroppedLineCount()) }))
 	n.server = server.New(server.Config{
-		Node: n.replica, StateMachine: n.stateMachine, Logger: n.config.Logger, Registerer: registry,
+		Node: n.replica, StateMachine: n.stateMachine, Logger: n.config.Logger, Registerer: registry, SupportedLevel: n.config.SupportedLevel,
 	})
 	n.backups = n.newBackupScheduler()
 	initialized := make(chan struct{})

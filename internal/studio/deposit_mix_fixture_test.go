@@ -77,9 +77,13 @@ type learningStudio struct {
 
 // enrollLearningStudios is enrollStudios. The studios deposit the values 1, 2, ....
 func enrollLearningStudios(t *testing.T, studioCount int) (*coordinatortest.Cluster, []learningStudio) {
+	return enrollLearningStudiosAtLevel(t, apiv1.MaxFeatureLevel, studioCount)
+}
+
+func enrollLearningStudiosAtLevel(t *testing.T, featureLevel uint32, studioCount int) (*coordinatortest.Cluster, []learningStudio) {
 	definition := newTestModel(t, testDepositModelName, time.Hour)
 	definition.Manifest.Phases[0].RoundCount, definition.Manifest.Phases[1].RoundCount = 1, 1
-	cluster, enrolled := enrollStudios(t, studioCount, newTestModel(t, testModelName, time.Hour), definition)
+	cluster, enrolled := enrollStudiosAtLevel(t, featureLevel, studioCount, newTestModel(t, testModelName, time.Hour), definition)
 	var studios []learningStudio
 	for _, studio := range enrolled {
 		learner := &fakeLearner{value: studio.trainer.rowValue}

@@ -28,6 +28,7 @@ func TestMixOfDepositsNeedsNoPartnerOnline(t *testing.T) {
 	require.Equal(t, testDepositModelName, requester.createMix("m", "b", "c").GetMix().GetSpec().GetRequest().GetModel())
 	mix := requester.requirePartners("m", "head 2 average 2.0", "head 3 average 2.0")
 	require.Equal(t, stateComplete, mix.GetMix().GetStatus().GetState())
+	require.Empty(t, mix.GetQualityProblem())
 	require.Equal(t, []uint64{0, 1, 1}, requester.getUsage(mix).GetDeliveryCounts())
 	for _, studio := range studios {
 		rounds, _ := studio.trainer.getTasks()
@@ -162,7 +163,11 @@ func TestConcurrentMixesTrainAStyleOnce(t *testing.T) {
 
 // interruptAfterCommit returns studios whose requester is stopped, and has the mixes "m" with b and c, and "alone" with c. Both have their version.
 func interruptAfterCommit(t *testing.T) []learningStudio {
-	_, studios := enrollLearningStudios(t, 3)
+	return interruptAfterCommitAtLevel(t, apiv1.MaxFeatureLevel)
+}
+
+func interruptAfterCommitAtLevel(t *testing.T, featureLevel uint32) []learningStudio {
+	_, studios := enrollLearningStudiosAtLevel(t, featureLevel, 3)
 	requester, blocker := studios[0], newBarrier()
 	requester.learner.assemblyHook = blocker.waitUntilOpen
 	startAndDeposit(studios...)
@@ -225,10 +230,12 @@ func TestShorterListAfterTheCommitKeepsItsMember(t *testing.T) {
 		"the version of m holds an ended deposit")
 }
 
-func TestSeventeenthWithdrawalKeepsItsMember(t *testing.T) {
-	const maxReplacementCount = 16
-	studios := interruptAfterCommit(t)
-	requester, partner := studios[0], studios[2]
+const maxReplacementCount = 16
+
+// exhaustReplacements replaces the deposit of c in both mixes of interruptAfterCommit maxReplacementCount times, and withdraws it once more.
+func exhaustReplacements(t *testing.T, featureLevel uint32) (requester, partner learningStudio) {
+	studios := interruptAfterCommitAtLevel(t, featureLevel)
+	requester, partner = studios[0], studios[2]
 	credentials := requester.agent.credentials
 	coordinator, err := client.New(client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()})
 	require.NoError(t, err)
@@ -248,6 +255,19 @@ func TestSeventeenthWithdrawalKeepsItsMember(t *testing.T) {
 	}
 	partner.withdrawDeposits()
 	startAgents(requester.testStudio)
+	return requester, partner
+}
+
+func TestDepositThatCannotBeReplacedDropsItsMemberAtLevel4(t *testing.T) {
+	requester, _ := exhaustReplacements(t, 4)
+	mix := requester.requirePartners("m", "head 2 average 2.0")
+	require.Equal(t, statePartial, mix.GetMix().GetStatus().GetState())
+	require.Contains(t, mix.GetExplanation(), "c (its deposit was withdrawn")
+	require.Contains(t, requester.requireFinalState("alone", stateFailed).GetExplanation(), "last partner c (its deposit was withdrawn")
+}
+
+func TestSeventeenthWithdrawalKeepsItsMember(t *testing.T) {
+	requester, partner := exhaustReplacements(t, apiv1.MaxFeatureLevel)
 	requester.waitForMix("m", "waits for the deposit", func(mix *apiv1.LocalMix) bool { return strings.Contains(mix.GetExplanation(), "its deposit has ended") })
 	callAgent(partner.testStudio, partner.api.UpdateLimits, &apiv1.ComputeLimits{IsPaused: new(false)})
 	status := requester.requirePartners("m", "head 2 average 2.0", "head 3 average 2.0").GetMix().GetStatus()

@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
@@ -205,11 +206,15 @@ type testStudio struct {
 
 // enrollStudios returns a cluster and the studios "a", "b", ..., whose row values are 1, 2, .... No agent runs yet.
 func enrollStudios(t *testing.T, studioCount int, definitions ...*apiv1.Model) (*coordinatortest.Cluster, []*testStudio) {
+	return enrollStudiosAtLevel(t, apiv1.MaxFeatureLevel, studioCount, definitions...)
+}
+
+func enrollStudiosAtLevel(t *testing.T, featureLevel uint32, studioCount int, definitions ...*apiv1.Model) (*coordinatortest.Cluster, []*testStudio) {
 	t.Parallel()
 	if len(definitions) == 0 {
 		definitions = append(definitions, newTestModel(t, testModelName, time.Hour))
 	}
-	cluster := coordinatortest.StartCluster(t, 1, definitions...)
+	cluster := coordinatortest.StartConfiguredCluster(t, 1, coordinator.Config{Models: definitions, SupportedLevel: featureLevel})
 	var studios []*testStudio
 	for i := range studioCount {
 		studios = append(studios, newTestStudio(t, cluster.EnrollStudio(string(rune('a'+i))).Home, float32(i+1), definitions[0]))

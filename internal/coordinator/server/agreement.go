@@ -139,7 +139,7 @@ func (m *StateMachine) CanLoadState(metadata []byte) bool {
 // compareStates announces this node's state hash, and compares it with those that the peers have announced.
 func (s *Server) compareStates(status replica.Status, detector divergenceDetector) {
 	announcement := &statepb.NodeAnnouncement{
-		SupportedLevel: apiv1.MaxFeatureLevel, StateHash: s.stateMachine.hashes.getLatest(), UnixMs: time.Now().UnixMilli(),
+		SupportedLevel: s.supportedLevel, StateHash: s.stateMachine.hashes.getLatest(), UnixMs: time.Now().UnixMilli(),
 		SessionCount: s.balancer.getAnnouncedCount(s.CanServe()),
 	}
 	s.peerClocks.computeMedianTime(status, time.Now()) // This dates the peers' announcements.

@@ -52,19 +52,22 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// BodyTimeout is the longest wait for the next part of a request. 0 selects 8 s.
 	BodyTimeout time.Duration
+	// SupportedLevel is the feature level that the node announces. 0 selects apiv1.MaxFeatureLevel.
+	SupportedLevel uint32
 }
 
 // Server implements CoordinatorService.
 type Server struct {
-	peerClocks   peerClocks
-	balancer     sessionBalancer
-	node         Node
-	stateMachine *StateMachine
-	directory    *directory
-	logger       *slog.Logger
-	metrics      *metrics
-	bodyTimeout  time.Duration
-	startTime    time.Time
+	peerClocks     peerClocks
+	balancer       sessionBalancer
+	node           Node
+	stateMachine   *StateMachine
+	directory      *directory
+	logger         *slog.Logger
+	metrics        *metrics
+	bodyTimeout    time.Duration
+	startTime      time.Time
+	supportedLevel uint32
 
 	inlinePool, bodyPool, downloadPool *memoryPool
 	partialBodies                      partialBodies
@@ -99,6 +102,7 @@ func New(config Config) *Server {
 		node: config.Node, stateMachine: config.StateMachine, directory: config.StateMachine.directory,
 		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		bodyTimeout: cmp.Or(config.BodyTimeout, defaultBodyTimeout), startTime: time.Now(),
+		supportedLevel: cmp.Or(config.SupportedLevel, apiv1.MaxFeatureLevel),
 
 		inlinePool:        newMemoryPool("small requests", 2<<20, 32<<20),
 		bodyPool:          newMemoryPool("large uploads", maxBodyBytesPerStudio, 512<<20),

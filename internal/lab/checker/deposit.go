@@ -97,6 +97,7 @@ func (m *mixChecker) mayPrecedeDepositRecording(memberIndex int) bool {
 
 // checkDepositDeliveries checks that only the requester downloads deposits, and only those of the mix's version or their replacements.
 func (m *mixChecker) checkDepositDeliveries() {
+	omittedDigests := map[uint32][]string{} // by member index
 	for _, delivery := range m.events {
 		index, events := int(delivery.MemberIndex), []*event{delivery}
 		if m.spec.UsesDeposits() && delivery.Receipt != nil && delivery.Studio != m.spec.GetRequester() {
@@ -107,7 +108,8 @@ func (m *mixChecker) checkDepositDeliveries() {
 		}
 		version := m.findReceipt(1)
 		if !m.spec.UsesDeposits() || delivery.Studio != m.spec.GetRequester() || delivery.MemberIndex >= uint32(len(m.getCohort())) ||
-			version != nil && !bytes.Equal(findContribution(version.Receipt, index).GetDigest(), delivery.Digest) && !m.mayBeReplacement(delivery) {
+			version != nil && !bytes.Equal(findContribution(version.Receipt, index).GetDigest(), delivery.Digest) &&
+				!m.mayBeReplacement(delivery, omittedDigests) {
 			m.reportViolation(RuleDisclosure, events, "studio %s received a deposit that is in no version of its own mix", delivery.Studio)
 		} else if deposit := m.findDeposit(index, delivery.Digest); deposit != nil {
 			m.checkWithdrawals(deposit, delivery, delivery.RequestTimeNs, m.getCohort())
@@ -115,22 +117,23 @@ func (m *mixChecker) checkDepositDeliveries() {
 	}
 }
 
-// mayBeReplacement reports whether a status names the delivered deposit as a replacement, or none was requested after delivery. A recorded
-// replacement must be of the member's style and the mix's model.
-func (m *mixChecker) mayBeReplacement(delivery *event) bool {
+// mayBeReplacement reports whether a status accounts for the delivered deposit, or none was requested after delivery. A recorded replacement
+// must be of the member's style and the mix's model. Each deposit that no status names takes one of the replacements that a status omits.
+func (m *mixChecker) mayBeReplacement(delivery *event, omittedDigests map[uint32][]string) bool {
 	index := int(delivery.MemberIndex)
 	deposit := m.findDeposit(index, delivery.Digest)
 	if deposit != nil && !m.isForMix(deposit, delivery.Digest, index) {
 		return false
 	}
-	isNamed := func(read *event) bool {
-		if index >= len(read.Status.GetMembers()) {
-			return false
-		}
+	hasMember := func(isMatch func(*apiv1.MemberStatus) bool) bool {
+		return slices.ContainsFunc(m.statuses, func(read *event) bool {
+			return index < len(read.Status.GetMembers()) && isMatch(read.Status.GetMembers()[index])
+		})
+	}
+	isNamed := func(member *apiv1.MemberStatus) bool {
 		// A status has only the revision of an earlier replacement. The first replaced deposit is that of the version.
-		member := read.Status.GetMembers()[index]
 		replaced := member.GetReplacedDeposits()
-		return bytes.Equal(member.GetReplacementDigest(), delivery.Digest) || member.GetOmittedReplacementCount() > 0 && deposit != nil ||
+		return bytes.Equal(member.GetReplacementDigest(), delivery.Digest) ||
 			slices.ContainsFunc(replaced[min(1, len(replaced)):], func(earlier *apiv1.ReplacedDeposit) bool {
 				return deposit == nil || earlier.GetStyleRevision() == deposit.start.Header.GetStyleRevision()
 			})
@@ -138,7 +141,12 @@ func (m *mixChecker) mayBeReplacement(delivery *event) bool {
 	isLater := func(read *event) bool {
 		return read.Status.GetState().IsFinal() || m.isBefore(delivery, read.Source, read.RequestTimeNs)
 	}
-	return slices.ContainsFunc(m.statuses, isNamed) || !slices.ContainsFunc(m.statuses, isLater)
+	omitted := omittedDigests[delivery.MemberIndex]
+	if hasMember(isNamed) || !slices.ContainsFunc(m.statuses, isLater) || slices.Contains(omitted, string(delivery.Digest)) {
+		return true
+	}
+	omittedDigests[delivery.MemberIndex] = append(omitted, string(delivery.Digest))
+	return hasMember(func(member *apiv1.MemberStatus) bool { return int(member.GetOmittedReplacementCount()) > len(omitted) })
 }
 
 func (m *mixChecker) isForMix(deposit *upload, digest []byte, memberIndex int) bool {

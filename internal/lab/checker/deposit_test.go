@@ -134,6 +134,28 @@ func TestOnlyANamedReplacementMayBeDelivered(t *testing.T) {
 	}
 }
 
+func TestEachUnnamedDepositNeedsAnOmittedReplacement(t *testing.T) {
+	for omittedCount, isAllowed := range []bool{false, false, true} {
+		path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
+			s.runDepositMix(depositFaults{})
+			for _, payload := range [][]byte{[]byte("first"), []byte("second")} {
+				s.sendDelta(1, &apiv1.DeltaHeader{StyleRevision: 2, Deposit: &apiv1.DepositHeader{Model: "test"}}, payload, 0)
+				for range 2 {
+					s.recorders[0].ObserveDeposit(&apiv1.GetDepositRequest{Mix: 10, MemberIndex: 1}, model.Digest(payload), time.Now())
+				}
+			}
+			advanceClock()
+			s.status.Version, s.status.HasFinishedRounds, s.status.Members[1].OmittedReplacementCount = 1, true, uint32(omittedCount)
+			s.recorders[0].ObserveMix(s.spec, s.status, time.Now())
+		})
+		if isAllowed {
+			require.Empty(t, checkHistory(t, path).Violations)
+		} else {
+			requireViolation(t, path, RuleDisclosure)
+		}
+	}
+}
+
 func TestOnlyAShorterListThatKeepsTheCohortAllowsADelivery(t *testing.T) {
 	for name, test := range map[string]struct {
 		keptCount                                    int
