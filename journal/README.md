@@ -135,5 +135,6 @@ present one. [bugs/](bugs) has one file per bug.
 - [Independent check of all promises](promise-check-final.md)
 - [Independent check before the release](promise-check-release.md)
 - [Tests that depended on the host](host-dependent-tests.md)
+- [Review of the tests that changed after 09d6f8be](review-of-changed-tests.md)
 - [Bugs that left the list without a successor test](delisted-bugs.md)
 - [Are four changed tests as strict as before?](review-of-changed-tests.md)

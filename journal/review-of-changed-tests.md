@@ -1,17 +1,31 @@
-# Are four changed tests as strict as before?
+# Review of the tests that changed after 09d6f8be
 
-A model that had written none of the changes read each one, and seeded the bug that the test is for.
+A model that wrote none of these changes read each against its predecessor. "Planted" means that the test was seen to fail with the named bug.
 
-| Test | Change | Verdict |
-|---|---|---|
-| `TestCancelledUploadResumesOnItsNodeAfterASecondFault` | Before its first commit, f385925, its reset was moved to the moment of the cancellation | Strict for its bug: without `isLastUploadCancelled` it fails in 10 of 10 runs. The earlier order met another bug, which now has its own fix and test (bugs/short-outage-restarts-upload.md). |
-| `TestAddedAccountDoesNotOwnItsPredecessorsUnansweredRequest` | 6f74d1d removed the request's own styles | As strict. The assertions are the same, and ownership depends only on the designer and the ID. With an empty `ListUnansweredIDs` it failed in 20 of 20 runs. |
-| `TestRestartedNodeWaitsForMissingPeerUntilOverridden` | b788fde replaced the override with a plan | It had become weaker. It showed "has restarted" only after the recovery, with an empty plan that names no survivor. It again requires that refusal before the recovery, for a plan with a wrong incarnation, and fails if only a missing one is refused. Its retry is right: a plan is refused while a survivor still has a leader, and the command repeats it too. |
-| `startHeldUploads` in the page's tests | 92c7131 waits for one held upload instead of three | As strict. The same commit made the page send one photo at a time, so three never occur. One upload is held and four are queued when the account changes, and the assertions about all five are the same. |
+## Weakened, and restored
 
-## Tests that failed at a load over 100
-
-| Test | Cause | Change | Evidence |
+| Test or rule | What was lost | Now | Planted |
 |---|---|---|---|
-| `TestEachWithdrawalEndsTheDeposits` | Its setup shares a style. The node stalled for over 5 s, and the command answered, as documented, that it must be repeated. | The tests repeat such a command, and wait for a restriction's confirmation. | With the process frozen for 6 s at a time, the old test failed with the same error and the new one passed. |
-| `TestCrashAtEachStepOfACommitCommitsOnce` | It waited without end unless the node that it had chosen proposed the upload as the leader. | An attempt that misses its step is checked too, and another follows. | With the studio moved to a follower, the old test hung in the same subtest and the new one passed. Freezing reproduced nothing, so the cause is inferred. |
+| `TestDepositThatCannotBeReplacedDropsItsMember` | The agent's drop of a partner, which level 4 still needs | The old assertions run on a cluster that `Config.SupportedLevel` holds at level 4 | The wrong reason for the drop |
+| The checker's rule beyond 16 replacements | One omitted replacement excused any number of deposits | Each unnamed digest takes one omitted replacement. Which deposit that was, no status says. | The earlier rule |
+| `TestPagesSetAndFollowTerms` | It takes the label from the agent, so it passes if every mix of deposits is marked poor | `TestMixOfDepositsNeedsNoPartnerOnline` requires no mark, and other pages' tests require `Ready`. No test takes a full training's verdict through agents to the page. | Every partner is marked poor |
+
+## As strict as before
+
+| Test | Reason | Planted |
+|---|---|---|
+| `TestOutdatedHomeOfThePreviousReleaseKeepsALaterStandby` | Only the backup's contents changed | A copy, and an original, take the later standby for a removed one |
+| The promotions that wait for an expired lease | They no longer need its release. `TestStandbyTakesOverAndTheAgentReturns` does. | No release |
+| `TestStyleThatNoPhotoPredictsIsPoor` | The shorter training still shows the bug | Only warped photos are judged |
+| `assertRenewalIsAdvised` | It selects a result by its duration, never by its content, and fails if every request times out | |
+| The browser tests' timers | No test relied on the 45 s timeout, and a request that hangs still fails its step. A toast still disappears, and can still be cancelled. | |
+| `requireMarks` in `correction` | With these thresholds the required region is no smaller and the allowed one no larger | |
+| `requireDeltasOfOneMix` | An entry of another mix fails it, also a preview | |
+| `waitForRosterOrWarning` | It skips only a status without a serving node, and fails if that lasts | |
+| `TestLossOfTheDownloadConnectionKeepsTheSession`, `TestUnsubscribedClientLeavesASilentNode`, `TestDownloadsDoNotBlockEventsWhileTheUplinkIsCongested` | The same assertions and sizes, on the simulated clock | |
+| The replica check of `coordinator/state` | The same comparison after each command, on other goroutines | |
+| `TestOnlyTheRemovingDirectoryRotatesKeys` | It has the old cases, and a crash or backup at each write | |
+| The tests of `internal/model` | No quality limit was widened. The layout planes and stored blends are compared as the bytes that are used. | |
+| The memory of an AVIF photo | 513 MiB in place of 800 is the reported peak after a fix. It was not measured again. | |
+
+`K4`, `fine-stripes` and `files/08` were fixed in part. Each has a passing test of that part and an expected failure for the rest.
