@@ -28,6 +28,14 @@ The core does about 200 GFLOP/s in float32 alone, so the deposit needs 2.7 s bef
 
 A second slot took the deposit from 3.8 and 4.2 s to 2.8 and 3.2 s, for 22 to 30% more CPU time. Four were no faster, so it borrows one. The verdict uses any number.
 
+On an idle Zen 3 with AVX2 and 102 GFLOP/s, three alternating runs had two processes each:
+
+| Seconds | 09d6f8be | Now | At the peak, before; now |
+|---|---|---|---|
+| Deposit on one slot | 10.2 to 12.1 | 7.1 to 8.2 | 5.3; 3.6 |
+| Verdict on one slot | 5.9 to 7.3 | 5.5 to 5.9 | Not counted |
+| The whole stage on four slots, one process | 15.0, 14.7, 13.3 | 6.7, 7.6, 7.8 | |
+
 ## Method
 
 Each of 24 procedural styles on real photos got one teacher. A requester of another style trained a generator from the quantized deposit in a cohort of four, and drew 14 photos.

@@ -98,6 +98,9 @@ CPU time in ms of three runs, with 09d6f8be at the same time on another core of 
 | New, with random strokes | 8.45; 8.8 | 130, 145, 141 | 125, 127, 121 | 201, 230, 223 | 233, 226, 211 |
 | Kept | 1.35; 0.7 | 16, 18, 16 | 10, 11, 10 | 32, 27, 31 | 20, 16, 16 |
 
+On an idle Zen 3 with AVX2, in three alternating runs of two processes, those rows went from 159 to 179 ms to **97 to 109**, from 164 to 212 to **155 to 169**, and from 25 to 27 to **13 to 14**.
+Its peak of 102 GFLOP/s would take 54, 86 and 7 ms. New tapes added 34 to 101 ms before and 31 to 39 now, and flushed caches or a returned heap at most 18.
+
 | Change | Gain by itself | Quality |
 |---|---|---|
 | An evolution strategy chose the rates, momentum and loss weights, from about 7,900 trainings. | 84 steps instead of 100 | 0.082; 0.050; 0.112 against 0.089; 0.051; 0.112 |
