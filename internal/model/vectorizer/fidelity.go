@@ -22,14 +22,14 @@ type attempt struct {
 
 // traceFaithfully returns the most editable parts that show ink, which is part of a sketch of the given size: strokes with fills and
 // washes, or else strokes on all tones, or else flat tones within the outline, or else only tones.
-func traceFaithfully(ink plane.Plane, size int) sketchParts {
+func traceFaithfully(ink plane.Plane, size int, limit nodeLimit) sketchParts {
 	// Without strokes, a drawing is hard to edit. So only a loss of a whole feature leads to that.
 	const maxLostAreaWithStrokes, maxWrongAreaWithLines = 8 * maxLostArea, 2 * maxWrongArea
 	const maxLossShare = 0.7 // A smaller gain is not worth the further shapes.
 	marks, smoothed := newMarkReference(ink), removeCheckerboard(ink)
 	silhouette := findSilhouette(smoothed)
 	runAttempt := func(keepsTones bool) attempt {
-		parts := traceParts(smoothed, silhouette, keepsTones)
+		parts := traceParts(smoothed, silhouette, keepsTones, limit)
 		rendered, distortion := parts.chooseLines(ink, marks)
 		var lostArea, wrongArea float64
 		if !parts.isGrainy { // Grain has every tone, and another attempt would turn it into strokes.
@@ -52,7 +52,7 @@ func traceFaithfully(ink plane.Plane, size int) sketchParts {
 	}
 	if best.wrongArea > maxWrongAreaWithLines {
 		// Many fine lines would become soft shapes that no editor can handle, so the tones must be flat and much closer.
-		flat := sketchParts{shading: traceFlatTones(ink, best.parts.outline, marks), outline: best.parts.outline}
+		flat := sketchParts{shading: traceFlatTones(ink, best.parts.outline, marks, limit), outline: best.parts.outline}
 		if len(flat.shading) > 0 {
 			if _, wrongArea := marks.measureWrongAreas(rasterizePlane(flat.buildDrawing(0), ink)); wrongArea <= maxWrongArea {
 				return flat

@@ -7,14 +7,16 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
-func TestKnownBugCurvesOfCrossingStrokesOnAWashDifferFromThePixels(t *testing.T) {
-	t.Parallel()
-	const strokeCount, washInk, maxWrongPixelCount = 60, 70, 30 // The limit is that of the hatch's tests.
+// checkCrossingStrokes returns an error unless the curves of strokeCount random gray strokes on a wash are close to their pixels.
+func checkCrossingStrokes(strokeCount int, washInk uint8) error {
+	const maxWrongPixelCount = 30 // The limit is that of the hatch's tests.
 	random := rand.New(rand.NewPCG(1, 2))
-	var strokes [strokeCount]struct{ angle, offset, ink float64 }
+	strokes := make([]struct{ angle, offset, ink float64 }, strokeCount)
 	for index := range strokes {
 		strokes[index].angle, strokes[index].offset, strokes[index].ink = random.Float64()*math.Pi, 120*random.Float64()-60, 40+120*random.Float64()
 	}
@@ -28,9 +30,18 @@ func TestKnownBugCurvesOfCrossingStrokesOnAWashDifferFromThePixels(t *testing.T)
 		return uint8(min(ink, math.MaxUint8))
 	})
 	wrongCount := countWrongPixels(pixels, Vectorize(pixels, testSize, 0).Rasterize(image.Pt(testSize, testSize)).Pix)
-	var violation error
 	if wrongCount > maxWrongPixelCount {
-		violation = fmt.Errorf("the curves have %d wrong pixels, expected at most %d", wrongCount, maxWrongPixelCount)
+		return fmt.Errorf("the curves have %d wrong pixels, expected at most %d", wrongCount, maxWrongPixelCount)
 	}
-	knownbug.ExpectFailure(t, "freehand-curves", violation)
+	return nil
+}
+
+func TestCurvesOfCrossingStrokesOnAWashMatchThePixels(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkCrossingStrokes(60, 70))
+}
+
+func TestKnownBugCurvesOfCrossingStrokesOnALightWashDifferFromThePixels(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "freehand-curves", checkCrossingStrokes(60, 20))
 }

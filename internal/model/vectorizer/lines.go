@@ -49,11 +49,11 @@ func traceLines(ink plane.Plane, outline []*stroke, wide regions) []line {
 	defer nn.ReleaseTape(tape)
 	tracer := lineTracer{background: wide.tones, contrast: enlargePlane(tape, contrast, gridScale)}
 	var indexes []int32
-	minContrast := float32(minLineContrast)
-	if wide.isGrainy {
-		minContrast = minContrastOnGrain
+	if wide.isGrainy { // Smoothing would join the grain into lines.
+		tracer.mask, indexes = segmentLines(contrast, minContrastOnGrain)
+	} else {
+		tracer.mask, indexes = segmentLines(smoothAlongLines(contrast), minLineContrast)
 	}
-	tracer.mask, indexes = segmentLines(smoothAlongLines(contrast), minContrast)
 	isOutline := widenStrokes(outline, 0.5).Transform(gridScale, curve.Point{}).Rasterize(image.Pt(tracer.contrast.Width, tracer.contrast.Height)).Pix
 	var lines []line
 	for _, points := range tracer.joinBranches(tracer.listBranchEnds(extractSkeleton(tracer.mask, indexes, isOutline))) {

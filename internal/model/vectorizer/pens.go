@@ -57,12 +57,13 @@ func (s *stroke) adoptInk(ink float64) bool {
 }
 
 // selectPen returns the ink for most of the nonempty strokes, and one that must get it. The pixels do not show the ink of a line
-// below minResolvedWidth, and black prints best. A gray pen has the median ink.
-func selectPen(strokes []*stroke) (typical *stroke, ink float64) {
+// below minResolvedWidth, and black prints best. A gray pen has the median ink, as does that of dense lines.
+func selectPen(strokes []*stroke, isDense bool) (typical *stroke, ink float64) {
 	const minBlackPenInk, minResolvedWidth, minThinBlackContrast = 0.85, 1.25, 0.55
 	getInk := func(s *stroke) float64 { return s.background + s.contrast }
 	typical = selectQuantile(strokes, penQuantile, getInk)
-	if getInk(typical) > minBlackPenInk || typical.Width < minResolvedWidth && typical.contrast > minThinBlackContrast {
+	isBlack := getInk(typical) > minBlackPenInk || typical.Width < minResolvedWidth && typical.contrast > minThinBlackContrast
+	if isBlack && !isDense {
 		return typical, 1
 	}
 	typical = selectQuantile(strokes, 0.5, getInk)
@@ -71,9 +72,9 @@ func selectPen(strokes []*stroke) (typical *stroke, ink float64) {
 
 // assignPens gives strokes few inks, and each ink few widths, which differ by about widthRatio. It keeps their total mass. The
 // result is ordered from the lightest to the darkest, so that no stroke covers a darker one.
-func assignPens(strokes []*stroke, widthRatio float64) []*stroke {
+func assignPens(strokes []*stroke, widthRatio float64, isDense bool) []*stroke {
 	for remaining := slices.Clone(strokes); len(remaining) > 0; {
-		typical, ink := selectPen(remaining)
+		typical, ink := selectPen(remaining, isDense)
 		var members []*stroke
 		remaining = slices.DeleteFunc(remaining, func(candidate *stroke) bool {
 			isMember := candidate.adoptInk(ink) || candidate == typical

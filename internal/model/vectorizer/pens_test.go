@@ -98,3 +98,19 @@ func TestFaintMarksThatHoldMuchOfTheInkKeepTheirGray(t *testing.T) {
 	require.Greater(t, len(lines), (len(shapes)-darkCount)*9/10)
 	require.InDelta(t, 120, lines[len(lines)/2].Ink, 25)
 }
+
+func TestDenseLinesKeepTheirInk(t *testing.T) {
+	t.Parallel()
+	for _, pen := range []struct {
+		width float64
+		ink   uint8
+	}{{1.2, 190}, {2, 225}} {
+		shapes := []curve.Shape{buildShape(2, 255, 60, 60, 200, 60, 200, 200, 60, 200, 60, 60)}
+		for offset := 0.0; offset < 120; offset += 8 {
+			shapes = append(shapes, buildShape(pen.width, pen.ink, 66+offset, 66, 194, 194-offset), buildShape(pen.width, pen.ink, 66, 74+offset, 186-offset, 194))
+		}
+		pixels := rasterizeShapes(shapes...)
+		lines := vectorizeLayers(t, pixels)[LineLayer]
+		require.InDelta(t, pen.ink-10, lines[len(lines)/2].Ink, 20, "width %g", pen.width)
+	}
+}

@@ -64,10 +64,20 @@ func countNodes(shapes []curve.Shape) (count int) {
 	return count
 }
 
-// traceEditableTones returns nested shapes for the ascending inks, with a coarser fit if they and otherShapes have too many nodes for an editor.
-func traceEditableTones(tones plane.Plane, inks []float32, options fillOptions, otherShapes []curve.Shape) []curve.Shape {
-	const maxNodeCount, maxToneNodeCount, maxRetryCount, maxTolerance = 2450, 1900, 5, 1.2
-	levels, allowedCount := traceToneContours(tones, inks), min(maxToneNodeCount, maxNodeCount-countNodes(otherShapes))
+// nodeLimit bounds the nodes of a whole drawing, and those of its tones.
+type nodeLimit struct{ totalCount, toneCount int }
+
+var editableNodeLimit, noNodeLimit = nodeLimit{2450, 1900}, nodeLimit{math.MaxInt, math.MaxInt}
+
+// countToneNodes returns how many nodes the tones may have beside otherShapes.
+func (l nodeLimit) countToneNodes(otherShapes []curve.Shape) int {
+	return min(l.toneCount, l.totalCount-countNodes(otherShapes))
+}
+
+// traceEditableTones returns nested shapes for the ascending inks, with a coarser fit if they have over allowedCount nodes.
+func traceEditableTones(tones plane.Plane, inks []float32, options fillOptions, allowedCount int) []curve.Shape {
+	const maxRetryCount, maxTolerance = 5, 1.2
+	levels := traceToneContours(tones, inks)
 	for retry := 0; ; retry++ {
 		if retry == maxRetryCount {
 			allowedCount = math.MaxInt
@@ -81,7 +91,7 @@ func traceEditableTones(tones plane.Plane, inks []float32, options fillOptions, 
 
 // traceShading traces smooth tones, in steps that are too small to show as bands. It omits the steps that only edges have,
 // which would blur those edges.
-func traceShading(tones plane.Plane, otherShapes []curve.Shape) []curve.Shape {
+func traceShading(tones plane.Plane, maxNodeCount int) []curve.Shape {
 	const levelCount, maxEvenRange, minEvenArea = 32, 0.06, 30
 	levels := slices.Insert(listLevels(levelCount), 0, 0)
 	evenAreas := make([]int, len(levels))
@@ -96,14 +106,18 @@ func traceShading(tones plane.Plane, otherShapes []curve.Shape) []curve.Shape {
 			inks = append(inks, level)
 		}
 	}
-	return traceEditableTones(tones, inks, fillOptions{minArea: 20, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 2.5, CornerCount: 5}}, otherShapes)
+	return traceEditableTones(tones, inks, fillOptions{minArea: 20, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 2.5, CornerCount: 5}}, maxNodeCount)
 }
 
 var grainOptions = fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.5, SmoothingCount: 1, CornerCount: 3}}
 
-// traceGrain traces a texture, which hides the steps between its tones.
-func traceGrain(grain plane.Plane, otherShapes []curve.Shape) []curve.Shape {
-	return traceEditableTones(grain, listLevels(10), grainOptions, otherShapes)
+// traceGrain traces a texture, which hides the steps between its tones. With too many nodes it first loses levels, because a coarser
+// fit removes the texture itself.
+func traceGrain(grain plane.Plane, maxNodeCount int) []curve.Shape {
+	if shapes, isComplete := fitTones(traceToneContours(grain, listLevels(10)), grainOptions, maxNodeCount); isComplete {
+		return shapes
+	}
+	return traceEditableTones(grain, listLevels(6), grainOptions, maxNodeCount)
 }
 
 // traceAllTones traces the whole sketch as tones with steep edges.
@@ -131,7 +145,7 @@ func selectLevels(tones plane.Plane) []float32 {
 }
 
 // traceFlatTones traces all that is inside outline as a few flat tones. It returns no shape if those cannot show ink.
-func traceFlatTones(ink plane.Plane, outline []*stroke, marks *markReference) []curve.Shape {
+func traceFlatTones(ink plane.Plane, outline []*stroke, marks *markReference, limit nodeLimit) []curve.Shape {
 	const scale, outlineRadius = 2, 3
 	inside := multiplyPlanes(removeStrokes(ink, openPlane(ink, outlineRadius), outline), limitToOutline(findSilhouette(ink), outline))
 	tones := enlargeSharply(inside.Blur(0.5), scale, 2)
@@ -147,7 +161,8 @@ func traceFlatTones(ink plane.Plane, outline []*stroke, marks *markReference) []
 		return nil
 	}
 	options := fillOptions{minArea: 12, fit: curve.FitOptions{Tolerance: 1, SmoothingCount: 2, CornerCount: 4}}
-	return curve.Drawing{{Shapes: traceEditableTones(tones, levels, options, listShapes(outline))}}.Transform(1.0/scale, curve.Point{})[0].Shapes
+	shapes := traceEditableTones(tones, levels, options, limit.countToneNodes(listShapes(outline)))
+	return curve.Drawing{{Shapes: shapes}}.Transform(1.0/scale, curve.Point{})[0].Shapes
 }
 
 // removeStrokes replaces the ink under strokes and their blurred edges with tones.

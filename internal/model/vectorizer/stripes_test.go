@@ -36,12 +36,12 @@ func TestFineDarkStripesStayStripes(t *testing.T) {
 
 func TestFaintFineStripesStayStripes(t *testing.T) {
 	t.Parallel()
-	for _, period := range []int{2, 3, 4} {
+	for _, period := range []int{2, 3, 4, 5} {
 		require.NoError(t, checkStripeContrast(period, 190))
 	}
 }
 
-func TestFaintGapsBetweenWideStripesStayVisible(t *testing.T) {
+func TestFaintGapsBetweenTheFinestStripesStayVisible(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "fine-stripes", checkStripeContrast(5, 190))
+	knownbug.ExpectFailure(t, "fine-stripes", checkStripeContrast(2, 200))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model/curve"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 // stroke is a part of a line with one width and one ink.
@@ -94,18 +95,35 @@ func (l line) splitIntoDashes() (dashes []line) {
 	return dashes
 }
 
-// convertToStroke chooses the width that conserves the ink of l. It returns nil if l has no ink.
-func (l line) convertToStroke() *stroke {
+// areLinesDense reports whether lines are a texture, such as a hatch or a knit, rather than the seams of a garment. Their number and
+// spacing already give a texture the contrast of the sketch, so darker and thinner strokes would exaggerate it.
+func areLinesDense(lines []line, silhouette plane.Plane) bool {
+	const maxMeanSpacing = 12
+	var totalLength float64
+	for _, current := range lines {
+		totalLength += current.points.ComputeLength()
+	}
+	return maxMeanSpacing*totalLength > float64(silhouette.ComputeMean())*float64(len(silhouette.Values))
+}
+
+// convertToStroke chooses the width that conserves the ink of l. It returns nil if l has no ink. isDense is the result of areLinesDense.
+func (l line) convertToStroke(isDense bool) *stroke {
 	var mass, radius float64
 	for _, sample := range l.samples {
 		mass, radius = mass+sample.mass, radius+sample.radius/float64(len(l.samples))
 	}
 	background := l.computeQuantile(func(s *sample) float64 { return s.background }, 0.5)
-	contrast := l.computeQuantile(func(s *sample) float64 { return s.contrast }, 0.65)
-	length := l.points.ComputeLength()
-	// The pixels blur a thin line, which is therefore narrower and darker than it appears. A faint one stays faint.
-	thinness := min(max(1.8-mass/(max(contrast, 0.03)*(length+1)), 0)/0.5, 1)
-	contrast *= 1 + 0.25*thinness*min(max(contrast-0.35, 0)/0.25, 1)
+	getContrast, length := func(s *sample) float64 { return s.contrast }, l.points.ComputeLength()
+	var contrast float64
+	if isDense {
+		const overlapFactor = 1.08 // Dense strokes cross more often than distributeMass allows for.
+		contrast, mass = l.computeQuantile(getContrast, 0.55), overlapFactor*mass
+	} else {
+		// The pixels blur a thin line, which is therefore narrower and darker than it appears. A faint one stays faint.
+		contrast = l.computeQuantile(getContrast, 0.65)
+		thinness := min(max(1.8-mass/(max(contrast, 0.03)*(length+1)), 0)/0.5, 1)
+		contrast *= 1 + 0.25*thinness*min(max(contrast-0.35, 0)/0.25, 1)
+	}
 	contrast = max(0.03, min(contrast, 1-background))
 	if mass <= 0 {
 		return nil
@@ -118,7 +136,7 @@ func (l line) convertToStroke() *stroke {
 }
 
 // convertToStrokes returns the visible parts of lines. They have no Ink until assignPens.
-func convertToStrokes(lines []line) (strokes []*stroke) {
+func convertToStrokes(lines []line, isDense bool) (strokes []*stroke) {
 	for _, whole := range lines {
 		length := whole.points.ComputeLength()
 		var parts []line
@@ -128,7 +146,7 @@ func convertToStrokes(lines []line) (strokes []*stroke) {
 			}
 		}
 		for _, part := range parts {
-			if converted := part.convertToStroke(); converted != nil {
+			if converted := part.convertToStroke(isDense); converted != nil {
 				converted.lineLength = length
 				strokes = append(strokes, converted)
 			}

@@ -33,14 +33,24 @@ const (
 )
 
 // Vectorize returns the nonempty layers of size×size bytes of ink. It omits the lines shorter than minLineLength, except the outline.
+// The tones are simplified until an editor can handle their nodes.
 func Vectorize(pixels []uint8, size int, minLineLength float64) curve.Drawing {
+	return traceDrawing(pixels, size, minLineLength, editableNodeLimit)
+}
+
+// VectorizeForRaster is Vectorize for a drawing that is only rasterized, so its tones keep all their nodes.
+func VectorizeForRaster(pixels []uint8, size int, minLineLength float64) curve.Drawing {
+	return traceDrawing(pixels, size, minLineLength, noNodeLimit)
+}
+
+func traceDrawing(pixels []uint8, size int, minLineLength float64, limit nodeLimit) curve.Drawing {
 	whole, scale := plane.DecodeBytes(pixels, size)[0], 1
 	if size < minTracedSize {
 		scale = 2
 		whole = enlargeSharply(whole, scale, 1.3)
 	}
 	ink, origin := cropInk(whole)
-	parts := traceFaithfully(ink, scale*size)
+	parts := traceFaithfully(ink, scale*size, limit)
 	offset := curve.Point{X: float64(origin.X), Y: float64(origin.Y)}
 	return parts.buildDrawing(minLineLength*float64(scale)).Transform(1/float64(scale), offset.Scale(1/float64(scale)))
 }
@@ -56,22 +66,25 @@ type sketchParts struct {
 }
 
 // traceParts takes the result of removeCheckerboard and its silhouette. It passes keepsTones to traceOutline and findRegions.
-func traceParts(ink, silhouette plane.Plane, keepsTones bool) (parts sketchParts) {
+func traceParts(ink, silhouette plane.Plane, keepsTones bool, limit nodeLimit) (parts sketchParts) {
 	outline, penWidth := traceOutline(ink, silhouette, keepsTones)
-	parts.outline = assignPens(convertToStrokes(outline), outlineWidthRatio)
+	parts.outline = assignPens(convertToStrokes(outline, false), outlineWidthRatio, false)
 	wide := findRegions(ink, rasterizePlane(widenStrokes(parts.outline, 0.5), ink), penWidth, keepsTones)
 	parts.fills, parts.isOmitted, parts.isGrainy = wide.traceSolids(ink), wide.isOmitted, wide.isGrainy
-	lines := convertToStrokes(traceLines(ink, parts.outline, wide))
+	traced := traceLines(ink, parts.outline, wide)
+	isDense := areLinesDense(traced, silhouette)
+	lines := convertToStrokes(traced, isDense)
 	parts.measuredLines = copyWithMeasuredInks(lines)
-	parts.lines = assignPens(removeSmudges(lines), lineWidthRatio)
+	parts.lines = assignPens(removeSmudges(lines), lineWidthRatio, isDense)
 	darkenOutline(parts.outline, parts.lines)
 	switch {
 	case wide.isGrainy:
 		parts.lines, parts.measuredLines = selectLongStrokes(parts.lines, minLineLengthOnGrain), nil
 		grain := removeStrokes(ink, wide.tones, slices.Concat(parts.outline, parts.lines))
-		parts.shading = traceGrain(multiplyPlanes(grain, limitToOutline(silhouette, parts.outline)), parts.listOtherShapes())
+		parts.shading = traceGrain(multiplyPlanes(grain, limitToOutline(silhouette, parts.outline)), limit.countToneNodes(parts.listOtherShapes()))
 	case wide.hasShading:
-		parts.shading = traceShading(multiplyPlanes(wide.tones.Blur(0.7), limitToOutline(silhouette, parts.outline)), parts.listOtherShapes())
+		tones := multiplyPlanes(wide.tones.Blur(0.7), limitToOutline(silhouette, parts.outline))
+		parts.shading = traceShading(tones, limit.countToneNodes(parts.listOtherShapes()))
 	case len(wide.washes) > 0:
 		parts.washes = wide.traceWashes(limitToOutline(silhouette, parts.outline))
 	}

@@ -62,11 +62,16 @@ func encodeSketch(sketch *apiv1.Sketch, content sketchContent, output frame, for
 	if file.page, err = selectPage(format.GetPage(), file.size); err != nil {
 		return err
 	}
-	if !format.GetIsSvg() && !format.GetIsPdf() && output.size <= output.modelSize && minLineLength == 0 && content.proportions.IsIdentity() {
+	isPNG := !format.GetIsSvg() && !format.GetIsPdf()
+	if isPNG && output.size <= output.modelSize && minLineLength == 0 && content.proportions.IsIdentity() {
 		sketch.Png, err = addDigestUnlessFailed(file.encodePNG(output.cropInk(content.ink)))
 		return err
 	}
-	curves := output.mapCurves(output.applyProportions(vectorizer.Vectorize(content.ink, output.modelSize, minLineLength), content.proportions))
+	vectorize := vectorizer.Vectorize
+	if isPNG {
+		vectorize = vectorizer.VectorizeForRaster
+	}
+	curves := output.mapCurves(output.applyProportions(vectorize(content.ink, output.modelSize, minLineLength), content.proportions))
 	switch {
 	case format.GetIsSvg():
 		sketch.Svg = AddDigest(file.encodeSVG(curves))

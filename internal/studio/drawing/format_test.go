@@ -17,6 +17,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 const formatModelSize = 128
@@ -204,4 +205,22 @@ func TestMetadataStaysTextAndIdentifiesThePhoto(t *testing.T) {
 		require.False(t, HasSamePhoto(prefix, encodeSketchOf("b2", format)))
 		require.EqualValues(t, 255, slices.Min(renderFile(t, file).Pix))
 	}
+}
+
+func TestEnlargedPNGKeepsGrainThatHasTooManyNodesForAnEditor(t *testing.T) {
+	t.Parallel()
+	const size, left, right, minKeptShare = 256, 4, 252, 0.7
+	random := rand.New(rand.NewPCG(1, 2))
+	grain := plane.Generate(size, size, func(int, int) float32 { return 0.36 + 0.4*float32(random.NormFloat64()) }).Blur(0.8)
+	ink := plane.Generate(size, size, func(x, y int) float32 {
+		depth := min(min(x, y)-left, right-max(x, y))
+		return max(grain.GetRow(y)[x], plane.ConvertBool(depth < 2)) * plane.ConvertBool(depth >= 0)
+	})
+	enlarged := decodeGray(t, encodeFile(t, plane.EncodeBytes(ink), frame{size, size, size, 2 * size}, nil, nil))
+	measureContrast := func(sketch plane.Plane) float32 {
+		isInterior := plane.Generate(size, size, func(x, y int) float32 { return plane.ConvertBool(min(x, y) > 16 && max(x, y) < size-16) })
+		_, deviation := sketch.ComputeWeightedMoments(isInterior)
+		return deviation
+	}
+	require.Greater(t, measureContrast(plane.DecodeBytes(enlarged.Pix, 2*size)[0].Resize(size, size))/measureContrast(ink), float32(minKeptShare))
 }
