@@ -147,7 +147,7 @@ only about four trainings per style, which the runs reused. The styles are not n
 | 5c187e7f | 0.091 | 0.078 | 0.075 | 0.110 | 0.119 | 0.075 | 0.152 | 0.091 | 0.083 | 0.081 | 0.041 |
 
 **The mean hides a loss.** Woodcut and brush have gained since 2f407166, but fineliner's distance has doubled: 0.050 to 0.064 in 44 scores, against 0.098 to 0.123 in 107. Hatch and pencil lost 0.02 each.
-I did not find the cause, and did not look at those unmixed sketches. On sheets of 40 blends, 09d6f8be and 5c187e7f look alike, and every sketch shows its garment (model-labelled).
+Most of that came from the tracing of the enlarged files, and is [won back](bugs/curves-exaggerate-dense-lines.md). On sheets of 40 blends, 09d6f8be and 5c187e7f look alike, and every sketch shows its garment (model-labelled).
 
 No mix of 2f407166 or 5c187e7f was marked poor. With 09d6f8be, 28 of the peak's mixes were, because one of the four trainings on the same pairs of the style `double` missed the verdict's limit. After the
 deletions 95 were, because a new training of `fineliner` scored 1.01 against the limit of 1. The run without deposits trained all styles again, and had no mark.

@@ -123,6 +123,8 @@ their gray lines back and look less clean.
 Prints, knits and quilting still give hundreds of short strokes, and nothing tells a seam from a wrinkle, so those sketches are no technical flats.
 A second model judged A4 pages of 16 random photos: none was fit for a tech pack as it was, and 7 were an underlay for editing.
 
+Dense lines now keep their measured ink, and a PNG has no node limit: see [the bug](bugs/curves-exaggerate-dense-lines.md).
+
 ## Checking the tones
 
 The check against the raster saw only misplaced ink, so a lost wash passed it. Now a wash must be within 0.03 of every visible area, and a rendering is searched for even areas
