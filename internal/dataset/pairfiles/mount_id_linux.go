@@ -6,11 +6,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readDevice returns a value that is equal for the paths of one mounted file system.
+// readDevice is a DeviceReader.
 func readDevice(path string) (string, error) { return readMountID(path, unix.Statx) }
 
-// readMountID uses the device number only if statx reports no mount ID, as before Linux 5.8. Each Btrfs subvolume has a device number of its
-// own, although it is no mount point, and its deletion needs no unmount.
+// readMountID returns the device number, and the mount ID unless statx reports none, as before Linux 5.8. Neither shows a file system's mount
+// point by itself: each Btrfs subvolume has its own device number, and each bind mount its own mount ID. A deletion ends both.
 func readMountID(path string, statx func(directoryFD int, path string, flags, mask int, status *unix.Statx_t) error) (string, error) {
 	var status unix.Statx_t
 	if statx(unix.AT_FDCWD, path, unix.AT_NO_AUTOMOUNT, unix.STATX_TYPE|unix.STATX_MNT_ID, &status) != nil {
@@ -18,5 +18,5 @@ func readMountID(path string, statx func(directoryFD int, path string, flags, ma
 	} else if status.Mask&unix.STATX_MNT_ID == 0 {
 		return fmt.Sprint(unix.Mkdev(status.Dev_major, status.Dev_minor)), nil
 	}
-	return fmt.Sprint("mount ", status.Mnt_id), nil
+	return fmt.Sprintf("%d mount:%d", unix.Mkdev(status.Dev_major, status.Dev_minor), status.Mnt_id), nil
 }

@@ -11,8 +11,14 @@ import (
 	"syscall"
 )
 
-// DeviceReader returns a value that is equal for the paths of one mounted file system.
+// DeviceReader returns the space-separated identifiers of the file system of path. All of them change at a mount point.
 type DeviceReader func(path string) (string, error)
+
+// isSameFileSystem takes the results of a DeviceReader for a directory and its parent.
+func isSameFileSystem(device, parentDevice string) bool {
+	parentIDs := strings.Fields(parentDevice)
+	return device == parentDevice || slices.ContainsFunc(strings.Fields(device), func(id string) bool { return slices.Contains(parentIDs, id) })
+}
 
 // MountFinder tells an unmounted file system from a deleted directory.
 type MountFinder struct {
@@ -34,13 +40,13 @@ func (m MountFinder) readDevice(name string) (string, error) {
 func (m MountFinder) ListMountPoints(listing *Listing) map[string]string {
 	devices, mountPoints := map[string]string{}, map[string]string{}
 	for _, name := range listing.visited {
-		for ; devices[name] == ""; name = path.Dir(name) {
-			device, _ := m.readDevice(filepath.Join(m.Directory, name)) // After an error, findMountPoint fails too.
-			devices[name] = "device " + device
+		for _, isRead := devices[name]; !isRead; _, isRead = devices[name] {
+			devices[name], _ = m.readDevice(filepath.Join(m.Directory, name)) // After an error, findMountPoint fails too.
+			name = path.Dir(name)
 		}
 	}
 	for name, device := range devices {
-		if name == "." || device != devices[path.Dir(name)] {
+		if name == "." || !isSameFileSystem(device, devices[path.Dir(name)]) {
 			if mountPoint, err := m.findMountPoint(resolveLinks(filepath.Join(m.Directory, name))); err == nil {
 				mountPoints[name] = mountPoint
 			}
@@ -53,9 +59,11 @@ func (m MountFinder) ListMountPoints(listing *Listing) map[string]string {
 func (m MountFinder) findMountPoint(name string) (string, error) {
 	device, err := m.readDevice(name)
 	for ; err == nil && name != filepath.Dir(name); name = filepath.Dir(name) {
-		if parentDevice, err := m.readDevice(filepath.Dir(name)); err != nil || parentDevice != device {
+		parentDevice, err := m.readDevice(filepath.Dir(name))
+		if err != nil || !isSameFileSystem(device, parentDevice) {
 			break
 		}
+		device = parentDevice
 	}
 	return name, err
 }
