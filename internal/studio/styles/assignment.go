@@ -37,7 +37,7 @@ type assignment struct {
 	hasUnknownHeldSketch bool
 	// contentSum is the sum of the pairs' entry IDs.
 	contentSum uint64
-	// digestSum is that of pairfiles.IdentifiedStyle.
+	// digestSum is that of pairfiles.IdentifiedStyle plus excludedIDSum, because a release or an admission changes no file.
 	digestSum uint64
 	// outdatedRevision is the history's latest revision at the scan if the next import will give another, and otherwise 0.
 	outdatedRevision uint64
@@ -132,7 +132,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		}
 		report := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, admissionErr}
 		assigned := s.applyVerdicts(style, report, decision, listDecodedContent)
-		assigned.outdatedRevision = s.findOutdatedRevision(style, report.verdicts, assigned.expectedIDs, listing.UnreadablePaths)
+		assigned.outdatedRevision = s.findOutdatedRevision(style, report.verdicts, assigned, listing.UnreadablePaths)
 		snapshot.Styles[style.Name], snapshot.assignments[style.Name] = style.Style, assigned
 		snapshot.reports = append(snapshot.reports, report)
 	}
@@ -224,7 +224,7 @@ func (s *scanner) applyVerdicts(
 ) assignment {
 	sampleLimit := report.style.SamplePairCount
 	result := assignment{
-		listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), sampleLimit: sampleLimit, digestSum: style.DigestSum,
+		listed: style.Style, isInvalid: style.IsInvalid, holds: report.describeHolds(), sampleLimit: sampleLimit,
 	}
 	if countOutcomes(report.verdicts, membership.Assigned) == 0 {
 		result.admissionErr = report.admissionErr
@@ -257,6 +257,7 @@ func (s *scanner) applyVerdicts(
 				})
 		},
 	}.selectPairs()
+	result.digestSum = style.DigestSum + result.excludedIDSum
 	style.SelectPairs(roles, func(id uint64) bool {
 		return s.getView().hasReadPair(func(read *pairIndex) bool { return read.ids[id] })
 	})

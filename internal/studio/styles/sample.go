@@ -92,6 +92,8 @@ type selection struct {
 	selectedContentIDs map[uint64]bool
 	// expectedIDs are the entry IDs of the sampled pairs, and of those that will be if they are usable.
 	expectedIDs []uint64
+	// excludedIDSum is the sum of the entry IDs of the readable pairs that are held, or wait for more than their decoding.
+	excludedIDSum uint64
 	// sampleFiles must be decoded before the next import. otherFiles need only a fingerprint. Both start with the sketches.
 	sampleFiles, otherFiles []pairfiles.PendingFile
 	// awaitsOtherStyle is set while sampled pairs wait for the fingerprints of a less widely shared style.
@@ -124,6 +126,8 @@ func (s sampler) selectPairs() (result selection, roles []pairfiles.PairRole) {
 		}
 		if roles[index] == pairfiles.RoleSampled || isNext {
 			result.expectedIDs = append(result.expectedIDs, pair.EntryID)
+		} else if roles[index] == pairfiles.RoleExcluded && !pair.HasFailed {
+			result.excludedIDSum += pair.EntryID
 		}
 		// A file with a read error is retried, because its pair may have been sampled.
 		if roles[index] == pairfiles.RoleSampled || isNext || pair.HasFailed {

@@ -39,7 +39,7 @@ type directoryHistory struct {
 	// EqualVersion is that of the latest record of a change which the directory has equalled.
 	EqualVersion uint64
 	SeenPairs    seenPairs
-	// ImportedSums holds, by style, the latest pairfiles.IdentifiedStyle.DigestSum that needed no further import.
+	// ImportedSums holds, by style, the latest assignment.digestSum that needed no further import.
 	ImportedSums map[string]uint64
 	// PendingAdmissions is by style.
 	PendingAdmissions map[string]pendingAdmission

@@ -19,7 +19,7 @@ func (c catalog) HasUnimportedPairs(styleName string) bool {
 
 // findOutdatedRevision returns assignment.outdatedRevision.
 func (s *scanner) findOutdatedRevision(
-	scanned pairfiles.IdentifiedStyle, verdicts []membership.Verdict, expectedIDs []uint64, unreadablePaths map[string]pairfiles.Problem,
+	scanned pairfiles.IdentifiedStyle, verdicts []membership.Verdict, assigned assignment, unreadablePaths map[string]pairfiles.Problem,
 ) uint64 {
 	target := s.getView().findStyle(scanned.Name)
 	if target.historyPairCount == 0 {
@@ -34,9 +34,9 @@ func (s *scanner) findOutdatedRevision(
 	s.trackingMutex.Lock()
 	importedSum := s.history.ImportedSums[scanned.Name]
 	s.trackingMutex.Unlock()
-	// With unchanged files, an expected pair that the revision lacks is one that every import skips.
-	hasAddition := importedSum != 0 && importedSum != scanned.DigestSum &&
-		slices.ContainsFunc(expectedIDs, func(id uint64) bool { return target.pairIndex.latestPairs[id] == nil })
+	// With unchanged files and holds, an expected pair that the revision lacks is one that every import skips.
+	hasAddition := importedSum != 0 && importedSum != assigned.digestSum &&
+		slices.ContainsFunc(assigned.expectedIDs, func(id uint64) bool { return target.pairIndex.latestPairs[id] == nil })
 	if (len(missingPairs) == 0 && !hasAddition) || checkPairsReadable(target.history, unreadablePaths) != nil {
 		return 0
 	}

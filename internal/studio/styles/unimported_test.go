@@ -24,6 +24,16 @@ func TestOnlyAChangeOfTheRevisionIsReportedBeforeItsImport(t *testing.T) {
 			f.writeDirectory(".", "new", "added")
 			f.advanceToNextScan()
 		}, true},
+		"release": {func(f *fixture) {
+			f.setPaused(false)
+			require.NoError(f.t, f.SetHoldsAdditions(f.t.Context(), "owner", true))
+			f.writeDirectory(".", "new", "added")
+			f.advanceToNextScan()
+			f.advanceToNextScan()
+			f.setPaused(true)
+			require.False(f.t, f.HasUnimportedPairs(""))
+			require.NoError(f.t, f.ReleasePairs(f.t.Context(), "owner", []string{"photos/new"}))
+		}, true},
 		"addition before a restart": {func(f *fixture) {
 			f.stopLibrary()
 			f.writeDirectory(".", "new", "added")
