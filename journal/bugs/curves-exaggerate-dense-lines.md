@@ -42,11 +42,18 @@ host. SVG files took 6.0, 6.0 and 6.7 instead of 6.3, 7.0 and 6.4.
 | 12% more mass for every line, with black pens | Fineliner 0.115 against 0.102 |
 | Less smoothing, unrounded widths, keeping smudges or short branches | Within 0.003 for fineliner |
 | A darker pen for dense lines | Fineliner gains 0.006 with a generator of 2f407166, and loses 0.012 with a present one. |
-| Deposits from random instead of the public weights | Hatch 0.095 against 0.112 in the model's pixels, on four deposits. On four other patterns 0.147 against 0.147, and ruled lines lose 0.007. |
+| A hatched style's deposit starts from random instead of the public weights | On four deposits each, hatch 0.116 against 0.141 and ruled lines 0.075 against 0.084. On five held-out patterns with 33 pairs, 0.132 against 0.130: another hatch gains 0.006, and a halftone loses 0.012. Four more tie in the model's pixels. |
 | Noise planes for pencil | 0.122 against 0.119, and no more grain |
 
-**Open.** Fineliner is still 0.013 above the release's generators in the release's files. In one run of real agents, it was 0.059 with 2f407166, and 0.123 before and 0.082 after the fix; hatch was 0.094, 0.132 and 0.127, and pencil
-0.140, 0.142 and 0.119. Hatch varies from 0.100 to 0.124 with its deposit's seed. Present pencil generators draw more seams, but flat gray where those of 2f407166 have some grain; the cause was not found. A stipple whose faint dots
+**Open.** Hatch is not won back end to end. Each row is one run of real agents, for fineliner; hatch; pencil:
+
+| Run | The peak's 12 photos, before the fix | After it | 16 other photos, after it |
+|---|---|---|---|
+| 2f407166, always with its own tracing | 0.059; 0.094; 0.140 | 0.059; 0.094; 0.140 | 0.084; 0.113; 0.173 |
+| 9ffd8766 | 0.123; 0.132; 0.142 | 0.082; 0.127; 0.119 | 0.073; 0.129; 0.114 |
+| f467ddbb | 0.116; 0.131; 0.150 | 0.072; 0.117; 0.129 | 0.063; 0.138; 0.121 |
+
+Its generators draw heavier seams through the hatch, and the public starting weights of a5fc812f explain that for this one data set. Present pencil generators draw more seams, but flat gray where those of 2f407166 have some grain; the cause was not found. A stipple whose faint dots
 are too small for strokes is traced as tones, with a rough outline (0.158 against 0.124).
 
 **Tests.** `TestDenseLinesKeepTheirInk`, `TestEnlargedPNGKeepsGrainThatHasTooManyNodesForAnEditor`, `TestGrainWithTooManyNodesLosesLevelsBeforeItsFinestMarks`. The fix also corrected the examples of two known issues, which are now
