@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/span"
@@ -26,6 +27,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
+
+// maxDownloadCount bounds the downloads in progress by calls, and separately those by prefetches. They fill a link of 4 Mbit/s and 200 ms.
+// More would only delay the answers to the studio's other calls, such as a restriction.
+const maxDownloadCount = 8
 
 // Coordinator is the part of client.Client that a Learner uses.
 type Coordinator interface {
@@ -57,13 +62,17 @@ type Learner struct {
 	config     Config
 	cache      *cache
 	prefetches prefetchTable
+	// downloadSlots admits the calls that download a deposit.
+	downloadSlots *semaphore.Weighted
 	// sweepTrigger wakes Run.
 	sweepTrigger chan struct{}
 }
 
 // NewLearner returns a learner that deletes no kept style before Run.
 func NewLearner(config Config) *Learner {
-	return &Learner{config: config, cache: newCache(config.Directory), sweepTrigger: make(chan struct{}, 1)}
+	return &Learner{
+		config: config, cache: newCache(config.Directory), downloadSlots: semaphore.NewWeighted(maxDownloadCount), sweepTrigger: make(chan struct{}, 1),
+	}
 }
 
 // Task is a mix of deposits whose version is committed.
@@ -273,6 +282,12 @@ func (r *partnerRun) fetchDelivery(ctx context.Context, source *flight) (*apiv1.
 	}
 	if prefetched != nil && isHeld && (source == nil || source.originMix == originMix) {
 		return request, prefetched, nil
+	}
+	if !isHeld {
+		if err := r.downloadSlots.Acquire(ctx, 1); err != nil {
+			return request, nil, err
+		}
+		defer r.downloadSlots.Release(1)
 	}
 	response, err := r.config.Coordinator.UseDeposit(ctx, request)
 	return request, response, err

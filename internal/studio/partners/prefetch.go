@@ -8,6 +8,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
@@ -29,16 +30,16 @@ type prefetchedDelivery struct {
 	// mayDownload is set for one delivery of a file at a time, because any held_digest can be outdated.
 	mayDownload bool
 	// response receives at most one value, and is then closed.
-	response  chan *apiv1.GetDepositResponse
-	closeOnce sync.Once
+	response chan *apiv1.GetDepositResponse
+	isClosed atomic.Bool
 }
 
 // setResponse takes nil if there is none. Only its first call has an effect.
 func (d *prefetchedDelivery) setResponse(response *apiv1.GetDepositResponse) {
-	d.closeOnce.Do(func() {
+	if !d.isClosed.Swap(true) {
 		d.response <- response
 		close(d.response)
-	})
+	}
 }
 
 type prefetchTable struct {
@@ -64,6 +65,18 @@ func (t *prefetchTable) isDownloadingLocked(fileName string) bool {
 	return false
 }
 
+// countDownloadsLocked counts the unanswered requests that may download.
+func (t *prefetchTable) countDownloadsLocked() (count int) {
+	for _, prefetch := range t.byMixID {
+		for _, delivery := range prefetch.deliveries {
+			if delivery.mayDownload && !delivery.isClosed.Load() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // BeginPrefetch precedes the request of a mix, whose version may arrive before the answer. It returns nil if the ID already has a prefetch.
 // LearnPartners waits for each of ListRequests until the caller has called AddDelivery or FinishDeliveries.
 func (l *Learner) BeginPrefetch(request *apiv1.MixRequest) *Prefetch {
@@ -74,12 +87,16 @@ func (l *Learner) BeginPrefetch(request *apiv1.MixRequest) *Prefetch {
 		return nil
 	}
 	prefetch := &Prefetch{table: table, mixID: request.GetId(), deliveries: map[int]*prefetchedDelivery{}}
+	downloadCount := table.countDownloadsLocked()
 	for index := 1; index < len(request.GetCohort()); index++ {
 		fileName := formatFileName(request, index)
-		guess, mayDownload := l.guessDelivery(request, index, fileName), !table.isDownloadingLocked(fileName)
-		if !mayDownload && len(guess.GetHeldDigest()) == 0 {
-			continue // The mix will wait for the other's training, which hides its own call.
-		} else if !mayDownload {
+		guess, mayDownload := l.guessDelivery(request, index, fileName), downloadCount < maxDownloadCount && !table.isDownloadingLocked(fileName)
+		switch {
+		case mayDownload:
+			downloadCount++
+		case len(guess.GetHeldDigest()) == 0:
+			continue // The mix will wait for other downloads or the other's training, which hide its own call.
+		default:
 			prefetch.membersWithoutDownload = append(prefetch.membersWithoutDownload, uint32(index))
 		}
 		prefetch.deliveries[index] = &prefetchedDelivery{

@@ -133,3 +133,25 @@ func TestConcurrentMixesDownloadAChangedDepositOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestDownloadsInProgressAreBounded(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var prefetches []*Prefetch
+		var group sync.WaitGroup
+		requestCount, start := 0, time.Now()
+		for index := range 2 * maxDownloadCount {
+			task := f.addMix(fmt.Sprint("b", index), 1)
+			prefetches = append(prefetches, f.beginPrefetch(task))
+			requestCount += len(prefetches[index].ListRequests())
+			group.Go(func() { _, _ = f.LearnPartners(t.Context(), task) })
+		}
+		for _, prefetch := range prefetches {
+			prefetch.FinishDeliveries()
+		}
+		laterCount := len(f.beginPrefetch(f.addMix("c", 1)).ListRequests())
+		group.Wait()
+		require.Equal(t, maxDownloadCount, requestCount)
+		require.Equal(t, 1, laterCount, "an answered request does not count")
+		require.Equal(t, 2*roundTrip+trainingTime, time.Since(start))
+	})
+}
