@@ -213,3 +213,20 @@ Another developer (a model) found that the peak's hatch scored 0.52 to 1.05 by s
 draws it everywhere: the median sketch has 250 or more windows that correlate above 0.6, and those of 9 styles that lose a mark have at most 71. From 120, a template no longer counts. Other tests find lost patterns.
 
 With three seeds, the hatch's partners fell from 0.76 to 0.88 to at most 0.59, and its teachers stay at up to 0.81. The seven marked styles of the blind test, trained again, stay marked. The 150 runs were not repeated.
+
+### Marks that are present but inexact
+
+A pocket with slightly round corners [was marked](bugs/pocket-marked-poor.md). The search compared each sketch's best match anywhere, and discarded the pairing. The table has median correlations
+of the strongest templates at size 256. "Near" is within 8 pixels of the drawing's match, in the half of the pairs whose drawings match best.
+
+| Style | Drawings | Sketches, anywhere | Sketches, near |
+|---|---|---|---|
+| The pocket: 4 seeds, teacher and partner | 0.87 to 0.97 | 0.72 to 0.85 | 0.79 to 0.90 |
+| Six lost marks: squares, crosses, arcs, diamonds, bars and a zigzag | 0.87 to 0.98 | 0.57 to 0.81 | 0.14 to 0.55 |
+| A partner's lost stitches at the hem | 0.87 | 0.63 | 0.62 |
+
+A template that is matched near by 0.7 no longer counts. The pocket's largest loss fell from 1.30 to 0.53. A distance of 13 pixels separates less. Taking the larger of both matches as the
+sketches' share would have left the pocket above the limit, and a higher limit would have lost the stitches, which have 1.10.
+
+The blind test's nine wrong styles were trained again: the seven marked ones stay marked, and the patch search now marks the gray blots at 1.03. The threshold was chosen on them, so that is no blind
+test. Of four tuning styles with marks at fixed positions, which were scored afterwards, the three wrong ones keep their losses. The borderline one, a zipper, falls from 1.11 to 0.68.

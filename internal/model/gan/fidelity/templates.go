@@ -187,13 +187,40 @@ func findMatches(templates []template, images []searchImage) []matches {
 	return results
 }
 
+// cropCenters returns s with only the centers that are at most maxDistance pixels from the pixel with the given index, on both axes.
+func (s *searchImage) cropCenters(pixelIndex, maxDistance int) searchImage {
+	cropped := searchImage{templateScale: s.templateScale, ink: s.ink}
+	for index, center := range s.centers {
+		if x, y := center%s.size-pixelIndex%s.size, center/s.size-pixelIndex/s.size; max(x, -x, y, -y) <= maxDistance {
+			cropped.centers, cropped.scales = append(cropped.centers, center), append(cropped.scales, s.scales[index])
+		}
+	}
+	return cropped
+}
+
 // finding is a template with its matches in the drawings. gap is the share of a window's variance that it explains in the median
 // drawing, less that in the median generated sketch.
 type finding struct {
 	matches
-	gap float32
+	template template
+	gap      float32
 	// isPattern is set if the generated sketches have the shape all over, like the crossings of a hatch. It is then not lost.
 	isPattern bool
+}
+
+// isMatchedLocally reports whether the generated sketches have f's shape where the drawings that match it best have it. Seams match
+// a template somewhere, but not there. The mark is then present, and only less exact than a pen's, like a pocket with round corners.
+// f.gap must be positive.
+func (f finding) isMatchedLocally(generated, reals []searchImage) bool {
+	const sizePerMaxDistance, minCorrelation = 32, 0.7 // Lost marks have up to 0.62, and a pocket's corners 0.79 or more.
+	var cropped []searchImage
+	median := f.computeMedian()
+	for index, correlation := range f.correlations {
+		if correlation >= median && correlation > 0 {
+			cropped = append(cropped, generated[index].cropCenters(reals[index].centers[f.centerIndexes[index]], reals[index].size/sizePerMaxDistance))
+		}
+	}
+	return findMatches([]template{f.template}, cropped)[0].computeMedian() >= minCorrelation
 }
 
 // rankTemplates returns the findings of templates, the largest gap first. It omits the straight ones: the tables measure lines, and
@@ -210,7 +237,7 @@ func rankTemplates(templates []template, generated, reals []searchImage) (findin
 	for index, realMatches := range findMatches(templates, reals) {
 		expected, actual := realMatches.computeMedian(), generatedMatches[index].computeMedian()
 		isPattern := plane.ComputeQuantile(generatedMatches[index].similarCounts, 0.5) >= minPatternCount
-		findings = append(findings, finding{realMatches, expected*expected - max(actual*actual, minExplainedShare), isPattern})
+		findings = append(findings, finding{realMatches, templates[index], expected*expected - max(actual*actual, minExplainedShare), isPattern})
 	}
 	slices.SortStableFunc(findings, func(first, second finding) int { return cmp.Compare(second.gap, first.gap) })
 	return findings
@@ -250,10 +277,12 @@ func (s templateScale) compareTemplates(generated, reals []Profile, outlineDepth
 			templates[index] = findings[index].averageMatches(realImages)
 		}
 	}
-	realImages = listImages(reals[half:])
-	findings := rankTemplates(templates, listImages(generated[half:]), realImages)
-	findings = slices.DeleteFunc(findings, func(found finding) bool { return found.isPattern })
-	if len(findings) == 0 || findings[0].gap <= 0 {
+	generatedImages, realImages = listImages(generated[half:]), listImages(reals[half:])
+	findings := rankTemplates(templates, generatedImages, realImages)
+	findings = slices.DeleteFunc(findings, func(found finding) bool {
+		return found.gap <= 0 || found.isPattern || found.isMatchedLocally(generatedImages, realImages)
+	})
+	if len(findings) == 0 {
 		return Difference{}
 	}
 	best := slices.Index(findings[0].correlations, slices.Max(findings[0].correlations))
