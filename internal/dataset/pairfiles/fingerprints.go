@@ -144,6 +144,9 @@ func (s *Style) DecodeFiles(ctx context.Context, files []PendingFile, fingerprin
 	})
 }
 
+// signatureImageSize is that of the smallest built-in model with a Signature. It is the default for files of three quarters of that size.
+const signatureImageSize = 2 * resemblance.MinSidePixels
+
 func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, hashed fingerprint, options LoadOptions) fingerprint {
 	photoOptions := options
 	if options.Cache == nil { // Nothing keeps the photo's pixels, and its digest is the same at every size.
@@ -152,6 +155,11 @@ func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, ha
 	var loaded *importing.Image
 	var err error
 	if pending.MayBeSketch() {
+		loaded, _, err = pending.file.loadImage(ctx, s.directory, sketchSide, options)
+	}
+	// The owner can prepare a small model for large files, whose edits must still be recognized.
+	if loaded != nil && options.Size < resemblance.MinSidePixels && max(loaded.Width, loaded.Height) >= signatureImageSize*3/4 {
+		options = LoadOptions{Size: signatureImageSize}
 		loaded, _, err = pending.file.loadImage(ctx, s.directory, sketchSide, options)
 	}
 	isSketch := loaded != nil

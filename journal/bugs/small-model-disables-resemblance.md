@@ -1,0 +1,9 @@
+# A small prepared model turned off the recognition of edited sketches
+
+- **Found by** an independent tester (a model), on real processes. Release 2f407166 has it too.
+- **Symptom.** With `studio run --models sketch32-v3` and files of 128 pixels, 10 of 10 private sketches with one new stroke entered a shared style. With `sketch128-v3`, all were held.
+- **Cause.** A sketch got its signature from the pixels of the default model, and none below 64 pixels.
+- **Fix.** A file of 96 pixels or more is then decoded once more, at 128 pixels, as it is without the flag.
+- **Cost.** That second decoding, only with such a flag or for a large file among small ones.
+- **Left.** A sketch that such an agent has fingerprinted before this fix has no signature until its file changes, or `state/fingerprints-v1` is deleted.
+- **Test.** `TestSignatureOfALargeSketchIsIndependentOfASmallModel`.
