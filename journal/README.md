@@ -23,6 +23,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Blends with fills](blends-with-fills.md)
 - [When a one-time training may be shortened](shortened-trainings.md)
 - [Less training for the same quality](fewer-steps.md)
+- [Quality after the speed work](quality-after-the-speed-work.md)
 - [The GAN at peak load](gan-peak.md)
 - [What leaves a studio](leakage.md)
 - [Finding the outline](outline-detector.md)
