@@ -1,6 +1,7 @@
 package drawing
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -26,16 +27,28 @@ func (g *Generator) selectProportions(weights map[string]float64, format *apiv1.
 	return proportion.Parameters{}, nil
 }
 
+// selectGarment returns the outline, or else the dark shapes, so that a faint speck on the backdrop changes no garment's size.
+func selectGarment(curves curve.Drawing) curve.Drawing {
+	const minInkShare = 0.4
+	if index := slices.IndexFunc(curves, func(layer curve.Layer) bool { return layer.Name == vectorizer.OutlineLayer }); index >= 0 {
+		return curves[index:][:1]
+	}
+	var shapes []curve.Shape
+	for _, layer := range curves {
+		shapes = append(shapes, layer.Shapes...)
+	}
+	darkest := slices.MaxFunc(shapes, func(a, b curve.Shape) int { return cmp.Compare(a.Ink, b.Ink) })
+	isFaint := func(shape curve.Shape) bool { return float64(shape.Ink) < minInkShare*float64(darkest.Ink) }
+	return curve.Drawing{{Shapes: slices.DeleteFunc(shapes, isFaint)}}
+}
+
 // applyProportions warps curves in the model's pixels, and keeps the outline's width. It shrinks a garment that would leave the frame.
 func (f frame) applyProportions(curves curve.Drawing, parameters proportion.Parameters) curve.Drawing {
 	const tolerance, frameMargin = 0.1, 2
 	if parameters.IsIdentity() || len(curves) == 0 {
 		return curves
 	}
-	garment := curves
-	if index := slices.IndexFunc(curves, func(layer curve.Layer) bool { return layer.Name == vectorizer.OutlineLayer }); index >= 0 {
-		garment = curves[index:][:1]
-	}
+	garment := selectGarment(curves)
 	low, high := garment.ComputeBounds()
 	center, halfHeight := low.Add(high).Scale(0.5), max(1, (high.Y-low.Y)/2)
 	scale := halfHeight

@@ -10,8 +10,10 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
+	"github.com/sketchmix/sketchmix/internal/model/curve"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model/gan/proportion"
+	"github.com/sketchmix/sketchmix/internal/model/vectorizer"
 )
 
 func TestProportionsChangeTheShapeButNotThePenOrTheFrame(t *testing.T) {
@@ -46,4 +48,21 @@ func TestOnlyUnalignedFormatsHaveProportions(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, isAligned, slices.Equal(drawCopy(t, testImageSize, photo, nil).GetPng(), sketches[0].GetPng()), format)
 	}
+}
+
+// A pen that is wide enough to be traced as a fill leaves no outline layer.
+func TestFaintSpeckBesideAGarmentWithoutAnOutlineKeepsItsSize(t *testing.T) {
+	t.Parallel()
+	output := selectFrame(&decoding.Photo{Width: 1, Height: 1}, formatModelSize, nil)
+	ink := plane.Generate(formatModelSize, formatModelSize, func(x, y int) float32 {
+		return plane.ConvertBool(image.Pt(x, y).In(image.Rect(40, 20, 90, 100))) + 0.25*plane.ConvertBool(image.Pt(x, y).In(image.Rect(3, 50, 5, 70)))
+	})
+	curves := vectorizer.Vectorize(plane.EncodeBytes(ink), formatModelSize, 0)
+	curves = slices.DeleteFunc(curves, func(layer curve.Layer) bool { return layer.Name == vectorizer.OutlineLayer })
+	require.Len(t, curves, 2)
+	require.Equal(t, vectorizer.FillLayer, curves[1].Name)
+	low, high := curves[1:].ComputeBounds()
+	warpedLow, warpedHigh := output.applyProportions(curves, proportion.Parameters{math.Log(1.4)})[1:].ComputeBounds()
+	require.InDelta(t, 1.4*(high.X-low.X), warpedHigh.X-warpedLow.X, 0.5)
+	require.InDelta(t, high.Y-low.Y, warpedHigh.Y-warpedLow.Y, 0.5)
 }
