@@ -27,6 +27,7 @@ Each row is one training per style. CPU time is that of all ten agents on a load
 | | 09d6f8be | 0.24, 0.26 | 0.27, 0.56 | 0.18, 0.36 | 4 | 1,052 |
 | | 5000b9f6 | 0.26, 0.33 | 0.28, 0.48 | 0.20, 0.37 | 4 | 632 |
 | | f467ddbb | 0.25, 0.32 | 0.26, 0.47 | 0.17, 0.37 | 3 | 634* |
+| | 40c2e2cb | 0.25, 0.32 | 0.27, 0.50 | 0.19, 0.35 | 4 | 503* |
 | 256, small | 2f407166 | 0.30, 0.39 | 0.32, 0.60 | 0.41, 0.81 | 5 | 908 |
 | | 5000b9f6 | 0.24, 0.25 | 0.27, 0.40 | 0.18, 0.37 | 2 | 647 |
 | 128, large | 09d6f8be | 0.23, 0.24 | 0.25, 0.41 | 0.21, 0.63 | 2 | 1,108* |
@@ -34,7 +35,7 @@ Each row is one training per style. CPU time is that of all ten agents on a load
 | 128, small | 2f407166 | 0.32, 0.34 | 0.33, 0.45 | 0.27, 0.69 | 3 | 596 |
 | | f467ddbb | 0.26, 0.25 | 0.27, 0.37 | 0.18, 0.28 | 1 | 437* |
 
-5000b9f6 and de1ae4a2 precede f467ddbb by a change of the step counts and one of the tracing. The release's first row includes a failed training of the buttons, with a tone of 2.5.
+5000b9f6 and de1ae4a2 precede f467ddbb by a change of the step counts and one of the tracing, and 40c2e2cb follows it with a change of the verdict. The release's first row includes a failed training of the buttons, with a tone of 2.5.
 In mixes of six, partners' styles scored within 0.01 of these means after the speed work.
 
 On shuffled sheets of partners' styles, the model-labelled preference at 256 pixels was 09d6f8be for 4 styles, 5000b9f6 for 1 and neither for 2. At 128 pixels it was de1ae4a2 for 2 and neither for 8.
@@ -45,8 +46,8 @@ These styles were trained repeatedly at 256 pixels. The other styles were not, s
 
 | Suspicion | Before | After |
 |---|---|---|
-| The white line is lost, which explains the own texture of 0.32 against 0.26 | 3 of 12 trainings | 4 of 13 |
-| The buttons are fainter (own tone) | 0.51 to 0.55 in 4; 0.55 to 0.59 in 3 of the commit before the teacher's change | 0.53 to 0.64 in 5 |
+| The white line is lost, which explains the own texture of 0.32 against 0.26 | 3 of 12 trainings | 5 of 14 |
+| The buttons are fainter (own tone) | 0.51 to 0.55 in 4; 0.55 to 0.59 in 3 of the commit before the teacher's change | 0.53 to 0.64 in 5, up to f467ddbb |
 | The logo is fainter (own tone, 6 trainings) | 0.25 to 0.32, and once 0.83 | 0.21 to 0.37, and once 0.78 |
 
 Every training here that lost the line or the logo was marked `poor`.
@@ -63,6 +64,6 @@ Every training here that lost the line or the logo was marked `poor`.
 
 ## What remains
 
-- With identical files, about one training in four loses the white line, and one in six the logo. Repeating a poor training with another seed has not been tried.
-- A partner's checks become dots, stripes or a lattice in every commit. At 256 pixels, 3 of 3 trainings were marked `poor` before the speed work, and 0 of 3 after it.
+- With identical files, about three trainings in ten lose the white line, and one in six the logo. Repeating a poor training with another seed has not been tried.
+- A partner's checks become dots, stripes or a lattice in every commit. At 256 pixels, 3 of 3 trainings were marked `poor` before the speed work, and 1 of 4 after it.
 - At 128 pixels, a partner's stipple also traces the prints of a photo, before and after, without a mark.
