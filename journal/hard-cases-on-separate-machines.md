@@ -157,3 +157,8 @@ deletions 95 were, because a new training of `fineliner` scored 1.01 against the
 - I expected list changes to stall the peak, as they stall 200 mixes of one requester. With 300 mixes on 40 requesters that happens only with 2f407166.
 - I expected the uplink to be the only cost of approvals. The approvals themselves failed, without any fault.
 - I took 614 uploads for 416 confirmed approvals as duplicates. No deposit was stored twice: requesters also deposited their own styles.
+
+## The final code
+
+**The question.** More than 50 commits followed 5c187e7f. Among them are a limit of 8 deposit downloads per requester, and changes of the training, the verdict and the tracing.
+What did they cost or gain in each load above? Does the calm peak's gain hold in alternating runs and on unused seeds, when a request ends only once its generator draws? The cluster is the same, for the same reason.
