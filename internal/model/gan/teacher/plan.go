@@ -27,7 +27,7 @@ var (
 		momentum: 0.6, generatorRate: 0.025, criticRate: 0.025, tileRate: 0.004, tileInterval: 1,
 	}
 	layoutPlan = plan{
-		stepCount: 9000, maxPairCount: 512, refinementCount: 2, refinementDivisor: 4, priorityShare: 0.3,
+		stepCount: 9000, maxPairCount: 768, refinementCount: 2, refinementDivisor: 4, priorityShare: 0.3,
 		momentum: 0.7, generatorRate: 0.03, positionRate: 0.0175, criticRate: 0.022, tileRate: 0.012, tileInterval: 4,
 	}
 )
@@ -47,18 +47,15 @@ func selectPlan(hasLayout, isUpdate bool) plan {
 // adaptPlan follows findWaves. It shortens the training on a small data set, whose style distance more steps do not lower.
 func (r *run) adaptPlan() {
 	const maxStepsPerPair = 30
-	pairCount := r.pairs.GetCount()
-	limit := maxStepsPerPair * pairCount
+	stepCount := min(r.plan.stepCount, maxStepsPerPair*r.pairs.GetCount())
 	if r.options.HasLayout {
-		// With two thirds of these steps, cuffs become narrow and the edges of fills rough.
-		const baseStepCount, stepsPerPair = 3000, 6
-		if limit = min(limit, baseStepCount+stepsPerPair*pairCount); r.pairs.Size > 2*cropSize {
-			limit = limit * 2 / 3 // sampleCrop then skips a third of the crops. See journal/teacher.md.
+		if r.pairs.Size > 2*cropSize {
+			stepCount = stepCount * 2 / 3 // sampleCrop then skips a third of the crops. See journal/teacher.md.
 		}
 		// Only the critic teaches a periodic pattern. If it learns faster, the teacher may settle on blank paper or a fine grain.
 		if r.hasHatch {
 			r.plan.momentum, r.plan.generatorRate, r.plan.positionRate, r.plan.criticRate = 0.6, 0.025, 0.025, 0.015
 		}
 	}
-	r.plan.stepCount = cmp.Or(r.options.StepCount, min(r.plan.stepCount, limit))
+	r.plan.stepCount = cmp.Or(r.options.StepCount, stepCount)
 }
