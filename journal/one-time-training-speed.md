@@ -20,6 +20,8 @@ stride 1, for Winograd's algorithm, and half of the others, for bfloat16. It cou
 
 ## Result
 
+The roofline and these figures are of a shortened schedule, which was [undone](#the-pairs-and-steps-were-restored).
+
 Commits 09d6f8be and 5000b9f6 ran alternately, three times each, on an otherwise idle Zen 3, which has only AVX2. Five trainings of one style ran at once, on 17 threads
 of its 32 cores. The figures are for all of `Pretrain`, so they include the deposit's gain and the verdict's new searches. The base had the same bytes for all thread counts.
 
@@ -54,9 +56,9 @@ Each row has the CPU-seconds of its own functions, from single profiles on the s
 | Registration interpolates and accumulates its grid by rows in the kernels, and samples a table of bilinear cells | 3.4 | 1.5 |
 | A sketch is warped as bytes and skips blank paper, its region is found once, and its layout planes are warped bilinearly | 3.8 | 1.5 |
 | A step's shards hold their own losses, a thread reuses one tape, and the tile has a gradient in every fourth step; per 1,000 steps | 8.6 | 5.9 to 6.9 |
-| Three quarters of the steps; see below | 3,700 steps | 2,740 |
+| Three quarters of the steps; undone, see below | 3,700 steps | 2,740 |
 | A checkpoint no longer hashes the pairs again | 0.3 | 0 |
-| At most 512 pairs instead of 768, and 4,048 steps instead of 6,000 | | See the table above |
+| At most 512 pairs instead of 768, and 4,048 steps instead of 6,000; undone | | See the table above |
 
 Dilation, halving, edges and the layout planes are vectorized or work on bytes, with the same values: 372 prepared photos have the same bytes as before.
 The measurement of tracing and the verdict's searches for marks now run in parallel.
@@ -87,6 +89,34 @@ The wrong guess was that ten tuning styles and their mean show what a shorter sc
 
 Two faults depend on the seed, before and after. A hatched yoke became a fine grain for 1 of 3 seeds on 09d6f8be, and for none of 4 with the slower critic. Waves become straight
 dashes for about half of the seeds.
+
+## The pairs and steps were restored
+
+The row with 700 pairs had one seed, and most real studios have more pairs than that. It was repeated with 859 pairs of real photos. The table has the mean style distance in thousandths, as
+the teacher's and the shared generator's. With 4 seeds, a teacher's mean has a standard error of 2 to 4, and a generator's of 1 to 6. That of dots is up to 12.
+
+| Style × seeds | 09d6f8be | 512 pairs, 4,048 steps | 512, 6,000 | 768, 4,048 | **768, 6,000** |
+|---|---|---|---|---|---|
+| Cuffs × 4 | 35, 51 | 46, 53 | 42, 51 | 41, 52 | 40, 51 |
+| Hatch × 4 | 77, 94 | 81, 102 | 83, 100 | 84, 97 | 72, 99 |
+| Pencil × 2 | 62, 89 | 59, 86 | | | 58, 85 |
+| Pocket × 2 | 53, 66 | 46, 72 | | | 44, 64 |
+| Mean of those four | 57, 75 | 58, 78 | | | 53, 75 |
+| Dots × 4 | 63, 243 | 70, 175 | 80, 167 | | 79, 181 |
+| CPU-seconds for cuffs, on the shared Zen 5 | 115 | 61 | 70 | 78 | 83 |
+
+The cuffs' loss is three standard errors, and visible: they are narrower, with a ragged edge. The generators' differences are within the noise for each style but dots, which the new deposit
+improves. Neither the pairs nor the steps alone were as good as both, so the schedule of 09d6f8be is back at all sizes. 128 pixels were not measured again.
+
+With 205 pairs and 8 seeds, the cuffs' teacher has 41.2 ± 1.5 on 09d6f8be, 46.2 ± 3.0 with three quarters of the steps, and 43.0 ± 1.6 with all. No priority crops, or the former rates
+and refinement intervals, each give 40.8. That is within the noise, and they were not tried on other styles, so they were not taken.
+
+**Cost.** Over the five styles, a training takes 89 CPU-seconds instead of 65, against 120 on 09d6f8be. With 205 pairs the teacher alone takes 30 instead of 24, against 40.
+The times on an idle machine were not measured again.
+
+**The teacher's dots were not won back.** With 234 pairs and 8 seeds they have 66 ± 8 on 09d6f8be, 77 ± 7 with the shortened schedule, and 85 ± 4 now. Single seeds range from 43 to 116.
+Steps are not the cause, and neither are the priority crops (87 without) or the refinement intervals (82 with the former). With a critic's rate of 0.02, or of 0.025 and the former crops and intervals, 12 of 14 seeds average 70,
+but the other two exceed 200, so the rate stays at 0.015. On the one photo that was viewed for all seeds with 859 pairs, the dots of all three versions look alike (model-labelled).
 
 ## What stands in the way
 
