@@ -29,3 +29,16 @@ A model that wrote none of these changes read each against its predecessor. "Pla
 | The memory of an AVIF photo | 513 MiB in place of 800 is the reported peak after a fix. It was not measured again. | |
 
 `K4`, `fine-stripes` and `files/08` were fixed in part. Each has a passing test of that part and an expected failure for the rest.
+
+## The search for tests that fail now and then
+
+No test failed, at a load of 40 to 125 on 32 cores. The slow packages ran too seldom to exclude a failure in one run of ten.
+
+| Tests | Runs |
+|---|---|
+| 71 packages without full trainings | 30 each for 38 of them, and 1 to 28 for the others, on 2 and 8 threads |
+| Each test alone, in 37 packages that use the simulated clock | 39,870 in all, 1 to 101 for each test |
+| The added and changed ones outside `internal/model`, with the race detector | Mostly 20. Those of `studio` 14, of `coordinator/server` 10. |
+| The added and changed ones of `studio`, stopped for up to 1.9 s every 2 to 8 s | 12 each |
+| `studio`, `studio/web`, `studio/terms`, `cli` and the slow packages of `lab` | 1 to 3 |
+| `internal/model` without AVX-512, and its trainings without bfloat16 | 1 |
