@@ -5,5 +5,6 @@
 - **Cause.** A sketch got its signature from the pixels of the default model, and none below 64 pixels.
 - **Fix.** A file of 96 pixels or more is then decoded once more, at 128 pixels, as it is without the flag.
 - **Cost.** That second decoding, only with such a flag or for a large file among small ones.
-- **Left.** A sketch that such an agent has fingerprinted before this fix has no signature until its file changes, or `state/fingerprints-v1` is deleted.
-- **Test.** `TestSignatureOfALargeSketchIsIndependentOfASmallModel`.
+- **After an upgrade.** That fix left the fingerprints of 2f407166 without signatures. A second tester (a model) upgraded such a home, and 10 of 10 edited sketches entered the shared style.
+  A fingerprint now records that it needs no signature, and a sketch with neither is decoded once more. That includes the small sketches of an upgraded home. Older readers ignore the field.
+- **Tests.** `TestSignatureOfALargeSketchIsIndependentOfASmallModel` and `TestSketchThatAnEarlierReleaseLeftWithoutSignatureIsDecodedOnceMore`.

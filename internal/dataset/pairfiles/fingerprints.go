@@ -38,9 +38,11 @@ type fingerprint struct {
 	FileDigest  uint64
 	PixelDigest string
 	Signature   *resemblance.Signature
-	failure     error
-	failureTime time.Time
-	stamp       fileStamp
+	// NeedsNoSignature marks a decoded possible sketch that is too small for a Signature, or is no sketch. 2f407166 never sets it.
+	NeedsNoSignature bool
+	failure          error
+	failureTime      time.Time
+	stamp            fileStamp
 }
 
 // DecodeFingerprints returns an empty cache unless encoded is a result of Encode.
@@ -50,6 +52,18 @@ func DecodeFingerprints(encoded []byte) *Fingerprints {
 		fingerprints.files = map[fingerprintKey]fingerprint{}
 	}
 	return fingerprints
+}
+
+// DiscardIncompleteDecodings makes each possible sketch pending that may lack its Signature only because 2f407166 used a small model.
+func (f *Fingerprints) DiscardIncompleteDecodings() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for key, known := range f.files {
+		if key.Side != photoSide && known.Signature == nil && !known.NeedsNoSignature {
+			known.PixelDigest = ""
+			f.files[key] = known
+		}
+	}
 }
 
 // Encode returns the stored form.
@@ -173,5 +187,6 @@ func (s *Style) completeFingerprint(ctx context.Context, pending PendingFile, ha
 	if isSketch && min(options.Size, max(loaded.Width, loaded.Height)) >= resemblance.MinSidePixels {
 		result.Signature = resemblance.ComputeSignature(loaded.Pixels, options.Size)
 	}
+	result.NeedsNoSignature = err == nil && pending.MayBeSketch() && result.Signature == nil
 	return result
 }

@@ -25,7 +25,9 @@ func getFingerprintPath(home string) string {
 // readFingerprints returns an empty cache if the file is unusable.
 func readFingerprints(home string) *pairfiles.Fingerprints {
 	encoded, _ := blobfile.Read(getFingerprintPath(home))
-	return pairfiles.DecodeFingerprints(encoded)
+	fingerprints := pairfiles.DecodeFingerprints(encoded)
+	fingerprints.DiscardIncompleteDecodings()
+	return fingerprints
 }
 
 func (s *state) saveFingerprints() {
