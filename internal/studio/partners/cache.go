@@ -1,6 +1,7 @@
 package partners
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -62,6 +63,8 @@ type flight struct {
 	digest []byte
 	// sources is empty unless the flight was read from a file.
 	sources []*apiv1.PairSource
+	// download, once set, has only the deposit and its head key.
+	download atomic.Pointer[storepb.KeptStyle]
 	// done is closed once result is set. That is nil if the training has stopped.
 	done   chan struct{}
 	result *storepb.KeptStyle
@@ -102,8 +105,9 @@ func (c *cache) readFile(name string) *storepb.KeptStyle {
 }
 
 // acquireSource returns the style's file, or nil, and the flight from which to take a generator: that of the file or a running one if
-// isUsable accepts it, and otherwise own. The caller must then call finishFlight for own.
-func (c *cache) acquireSource(key styleKey, own *flight, isUsable func(*flight) bool) (*storepb.KeptStyle, *flight) {
+// isUsable accepts it, and otherwise own. The caller must then call finishFlight for own. It takes the oldest running flight, unless
+// prefersNewest is set: the newest mix is the least likely to have an ended deposit.
+func (c *cache) acquireSource(key styleKey, own *flight, prefersNewest bool, isUsable func(*flight) bool) (*storepb.KeptStyle, *flight) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	kept := c.readFile(key.fileName)
@@ -117,13 +121,27 @@ func (c *cache) acquireSource(key styleKey, own *flight, isUsable func(*flight) 
 			return kept, stored
 		}
 	}
-	if index := slices.IndexFunc(c.flights[key], isUsable); index >= 0 {
-		running := c.flights[key][index]
+	if usable := slices.DeleteFunc(slices.Clone(c.flights[key]), func(running *flight) bool { return !isUsable(running) }); len(usable) > 0 {
+		running := usable[0]
+		if prefersNewest {
+			running = slices.MaxFunc(usable, func(first, second *flight) int { return cmp.Compare(first.originMix, second.originMix) })
+		}
 		running.isShared.CompareAndSwap(false, running.designer != own.designer)
 		return kept, running
 	}
 	c.flights[key] = append(c.flights[key], own)
 	return kept, own
+}
+
+// listDownloads returns the style's file and the downloads of its running flights. Each may be nil.
+func (c *cache) listDownloads(key styleKey) []*storepb.KeptStyle {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	downloads := []*storepb.KeptStyle{c.readFile(key.fileName)}
+	for _, running := range c.flights[key] {
+		downloads = append(downloads, running.download.Load())
+	}
+	return downloads
 }
 
 // peekSources returns the file of a style, and its oldest running flight for ownStyle, of any revision. Each may be nil.

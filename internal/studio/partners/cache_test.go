@@ -26,7 +26,7 @@ func TestKeptStyleOfAKilledAgentIsFound(t *testing.T) {
 		download := restarted.readFile(key.fileName).GetDownload()
 		require.Equal(t, model.Digest(slices.Concat(download.GetDelta(), download.GetSealedHead())), download.GetDeposit().GetDigest())
 		key.revision, key.ancestryDigest = download.GetDeposit().GetStyleRevision(), download.GetDeposit().GetAncestryDigest()
-		kept, source := restarted.acquireSource(key, newFlight(mix.GetSpec(), nil), func(*flight) bool { return true })
+		kept, source := restarted.acquireSource(key, newFlight(mix.GetSpec(), nil), false, func(*flight) bool { return true })
 		require.EqualValues(t, 1, source.originMix)
 		require.NotEmpty(t, kept.GetGenerator())
 		require.NotEmpty(t, kept.GetSources())

@@ -32,6 +32,10 @@ import (
 // More would only delay the answers to the studio's other calls, such as a restriction.
 const maxDownloadCount = 8
 
+// maxRefusedOriginCount bounds the generators that one run asks for in vain. After the end of a deposit, no concurrent mix with it is a valid
+// origin, and each would ask for every other's.
+const maxRefusedOriginCount = 3
+
 // Coordinator is the part of client.Client that a Learner uses.
 type Coordinator interface {
 	UseDeposit(ctx context.Context, request *apiv1.GetDepositRequest) (*apiv1.GetDepositResponse, error)
@@ -174,6 +178,8 @@ type partnerRun struct {
 	isDelivered bool
 	download    *apiv1.GetDepositResponse
 	isShared    func() bool
+	// own is nil in a recovery.
+	own *flight
 	// prefetch may be nil.
 	prefetch *Prefetch
 }
@@ -194,12 +200,12 @@ func (r *partnerRun) learnStyle(ctx context.Context) (*Style, error) {
 		return style, err
 	}
 	key, own := newStyleKey(r.task.Mix, r.memberIndex), newFlight(r.getSpec(), r.digest)
-	r.isShared = own.isShared.Load
+	r.isShared, r.own = own.isShared.Load, own
 	var refusedOrigins []uint64
 	for {
-		kept, source := r.cache.acquireSource(key, own, func(candidate *flight) bool {
+		kept, source := r.cache.acquireSource(key, own, len(refusedOrigins) > 0, func(candidate *flight) bool {
 			isIntact, isKnown := r.config.AreSourcesIntact(candidate.sources)
-			return (isIntact || !isKnown) && !slices.Contains(refusedOrigins, candidate.originMix)
+			return (isIntact || !isKnown) && len(refusedOrigins) < maxRefusedOriginCount && !slices.Contains(refusedOrigins, candidate.originMix)
 		})
 		r.takeDownload(kept)
 		if source == own {
@@ -241,6 +247,16 @@ func (r *partnerRun) takeDownload(kept *storepb.KeptStyle) {
 		bytes.Equal(kept.GetHeadKey(), r.getSpec().GetRequest().GetHeadKey()) {
 		r.download = kept.GetDownload()
 	}
+}
+
+// takeConcurrentDownload reports whether another mix has downloaded the deposit since acquireSource. A recovery uses nothing of another mix.
+func (r *partnerRun) takeConcurrentDownload() bool {
+	if r.own != nil {
+		for _, kept := range r.cache.listDownloads(newStyleKey(r.task.Mix, r.memberIndex)) {
+			r.takeDownload(kept)
+		}
+	}
+	return r.download != nil
 }
 
 // requestDelivery records the use of the deposit, and reports whether the generator of source may be reused. If source is nil, it
@@ -288,8 +304,14 @@ func (r *partnerRun) fetchDelivery(ctx context.Context, source *flight) (*apiv1.
 			return request, nil, err
 		}
 		defer r.downloadSlots.Release(1)
+		if r.takeConcurrentDownload() {
+			request.HeldDigest = r.digest
+		}
 	}
 	response, err := r.config.Coordinator.UseDeposit(ctx, request)
+	if r.own != nil && len(response.GetDelta()) > 0 {
+		r.own.download.Store(&storepb.KeptStyle{Download: response, HeadKey: r.getSpec().GetRequest().GetHeadKey()})
+	}
 	return request, response, err
 }
 

@@ -320,3 +320,31 @@ func (f *fixture) checkStyle(number uint64, style *Style) error {
 	}
 	return nil
 }
+
+func TestMixesThatMayShareNoGeneratorMakeFewCallsAndDownloads(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const mixCount = 5 * maxDownloadCount
+		var tasks []Task
+		for origin := range uint64(mixCount) { // As after the end of a deposit that each of their versions has.
+			for later := range uint64(2 * mixCount) {
+				f.isRefused[[2]uint64{later + 1, origin + 1}] = true
+			}
+			tasks = append(tasks, f.addMix("b", 1))
+		}
+		tasks = append(tasks, f.addMix("b", 1), f.addMix("b", 1))
+		var group sync.WaitGroup
+		for index, task := range tasks {
+			if index >= mixCount {
+				time.Sleep(4 * roundTrip)
+			}
+			group.Go(func() { _, _ = f.LearnPartners(t.Context(), task) })
+			time.Sleep(time.Millisecond)
+		}
+		group.Wait()
+		for number, count := range f.deliveryCounts {
+			require.LessOrEqual(t, count, 4, "calls of mix %d", number)
+		}
+		require.LessOrEqual(t, f.downloadCount, maxDownloadCount)
+		require.Equal(t, mixCount+1, f.trainingCount, "the two later mixes share a training")
+	})
+}
