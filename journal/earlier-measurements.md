@@ -201,3 +201,8 @@ The three loads ran on commits 4a8d39b0, 09b32f13 and 96c7761a. At 256 pixels th
 **Missed target:** p99 is 1.34 to 1.41 times its bound at 256 pixels, not 1.3. All studios share the host's cores; [the journal](peak-with-deposits.md) has the analysis.
 
 With **real photos**, the earlier commit 7df886c3 took 15.4, 12.3 and 14.7 s, and the release 418, 377 and 415 s. Those runs had 43 machines with 2 Zen 4 vCPUs each, and 2% packet loss.
+
+## Real photos on separate machines, before the work on the hard cases
+
+[where-the-time-goes.md](where-the-time-goes.md#after-the-changes) has the runs that the manual listed, including the only ones with workers and with downlinks of 1 Mbit/s.
+During that peak a studio uploaded at most 17 KB, and 7 MB with the release.

@@ -162,3 +162,63 @@ deletions 95 were, because a new training of `fineliner` scored 1.01 against the
 
 **The question.** More than 50 commits followed 5c187e7f. Among them are a limit of 8 deposit downloads per requester, and changes of the training, the verdict and the tracing.
 What did they cost or gain in each load above? Does the calm peak's gain hold in alternating runs and on unused seeds, when a request ends only once its generator draws? The cluster is the same, for the same reason.
+
+**These machines were half as fast.** They had Zen 4 vCPUs on busy hosts: one thread's median rate was 97 to 102 GFLOP/s, against 212 to 221 above. The hosts withheld 2 to 3 CPU-seconds from the mean machine
+during a calm peak, against 0.7. So these figures cannot be compared with those above, and the first half of the question stays open: 5c187e7f did not run here. Only the release did.
+
+The code is cbb68f0c. Later fixes, among them 395bc0c0 in a requester's calls, were not timed. A new style without random strokes now executes 5.29 GFLOP, a kept one 0.56, a deposit 474 and a whole
+one-time training 2,692. The limits use those counts for all styles. On laptops a new style took 129 to 132 ms against 53 at the peak rate, and a kept one 14 to 15 against 5.6.
+
+Seconds. The limit ends at the durable generator. The calm runs alternated with the release, and every other load ran once.
+
+| Load | p99 until durable | Until it draws | Limit | Within the aim? |
+|---|---|---|---|---|
+| Calm, `peak.json` | 3.38, 3.15, 3.36 | 3.44, 3.27, 3.43 | 0.74 to 0.75 | No: draws after 4.4 to 4.6 times the limit |
+| The same with 2f407166 | 15.1, 17.0, 13.5 | 15.2, 17.2, 13.6 | 1.17 to 1.20 | |
+| Unused seeds 5711; 5712; 5713 | 3.20; 4.35; 2.81 | 3.31; 4.48; 2.89 | 0.79; 0.79; 0.87 | No: 4.2; 5.7; 3.3 |
+| No deposits at the start | 45.5 | 45.7 | 12.2 | No: 3.8 |
+| Approval, with no failed call of 502 | 5.44 | 5.51 | 0.75 | No: 7.3 |
+| Half have `--offline-use=false` | 4.93 | 5.00 | 0.74 | No: 6.8 |
+| Lists | 3.00 | 3.07 | 0.75 | Yes |
+| 3,000 mixes | 23.1 | 23.5 | 1.07 | No: 22 |
+| 120 studios, 900 mixes | 5.24 | 5.30 | 0.86 | No: 6.2 |
+| Leader crash | 3.52 | 3.60 | 0.73 | Yes |
+| Takeover: all mixes; the other requesters | 7.97; 3.07 | 8.11 | 0.74 | Yes |
+
+Every history verified, every mix completed, none was marked poor, and no draw failed.
+
+The limit of 8 downloads cost nothing that shows in the calm peak: a mix has its deposits after 0.49 to 0.51 s at p99, against 0.48 with 5c187e7f. The release's p99 is 4.6 times this code's in the mean, and was 4.3 times that of 5c187e7f.
+
+### Phases
+
+The calm column is the run with the highest p99.
+
+| | Calm | No deposits | Approval | 3,000 mixes | 120 studios | Leader crash |
+|---|---|---|---|---|---|---|
+| A request: typical; p99; slowest | 0.60; 3.38; 3.72 | 34.55; 45.51; 46.03 | 1.91; 5.44; 6.65 | 0.45; 23.14; 25.08 | 0.68; 5.24; 7.59 | 0.59; 3.52; 3.92 |
+| A studio's last request is acknowledged: half; 90%; last | 8.9; 9.9; 10.2 | 8.9; 9.9; 10.2 | 8.9; 9.9; 10.1 | 10.1; 10.3; 10.5 | 9.3; 10.0; 10.3 | 8.9; 9.9; 10.2 |
+| It has its last version | 8.9; 9.9; 10.2 | 44.7; 44.8; 44.9 | 9.8; 11.2; 11.5 | 10.1; 10.3; 10.5 | 9.3; 10.0; 10.3 | 8.9; 9.9; 10.2 |
+| It has its last deposit | 9.1; 10.0; 10.3 | 44.9; 45.1; 45.6 | 10.0; 11.4; 11.9 | 10.1; 10.3; 10.5 | 9.4; 10.1; 10.3 | 9.1; 10.0; 10.3 |
+| Its last generator is durable | 9.5; 10.5; 12.2 | 45.2; 46.5; 53.9 | 10.4; 12.7; 14.7 | 10.2; 19.7; 34.6 | 9.9; 11.3; 17.0 | 9.4; 10.3; 12.6 |
+| The long tail | 1.6 | 7.4 | 1.9 | 14.9 | 5.7 | 2.2 |
+| Studios' time up to the 90%, in %: computing; disk; receiving | 28.7; 0.7; 1.1 | 50.5; 0.1; 1.6 | 27.5; 0.5; 5.1 | 41.5; 1.4; 1.4 | 30.6; 0.7; 1.4 | 28.2; 0.6; 1.2 |
+| Waiting for the coordinator; for partners; for a designer | 7; 0; 62 | 0; 43; 4 | 5; 23; 39 | 12; 0; 44 | 6; 0; 61 | 8; 0; 62 |
+| Sending: an uplink's busy time, mean; highest | 0.1; 0.1 | 0.4; 0.5 | 0.2; 0.6 | 0.5; 0.7 | 0.1; 0.1 | 0.1; 0.1 |
+| A typical request: queued; computing; disk | 0.01; 0.34; 0.02 | 0.41; 0.45; 0.01 | 0.03; 0.36; 0.01 | 0.01; 0.13; 0.02 | 0.00; 0.40; 0.02 | 0.01; 0.32; 0.01 |
+| Receiving; coordinator; partners | 0.02; 0.17; 0.00 | 0.21; 0.16; 33.22 | 0.17; 0.14; 1.16 | 0.01; 0.25; 0.00 | 0.03; 0.19; 0.00 | 0.03; 0.18; 0.01 |
+| The slowest 1%: queued; computing; disk | 1.99; 1.31; 0.01 | 1.21; 1.03; 0.01 | 3.48; 1.24; 0.01 | 22.88; 0.15; 0.07 | 4.71; 1.16; 0.04 | 2.56; 0.98; 0.01 |
+| Receiving; coordinator; partners | 0.14; 0.09; 0.01 | 0.54; 0.19; 42.72 | 0.26; 0.09; 1.17 | 0.00; 0.37; 0.01 | 0.09; 0.12; 0.00 | 0.14; 0.12; 0.01 |
+
+The last are last for the same reasons as above. At half the speed the laptops' queues grow more than twofold, which the limit does not show, because its scheduler sacrifices 1% of the requests.
+With 3,000 mixes the last laptop computed for 33.6 of its 34.6 s, on 38 new and 241 kept styles, and its host withheld 69 CPU-seconds from its 4 vCPUs. With approval a laptop still trains 32 new styles instead of 20.
+
+### Style distance
+
+The method is that of [the sketches](#the-sketches), and the release's row now includes its three runs here.
+
+| Build | Mean | Brush | Double | Fineliner | Hatch | Marker | Pencil | Ruled | Stipple | Wash | Woodcut |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 2f407166 | 0.096 | 0.102 | 0.090 | 0.056 | 0.098 | 0.077 | 0.136 | 0.089 | 0.080 | 0.084 | 0.146 |
+| cbb68f0c | 0.083 | 0.079 | 0.077 | 0.076 | 0.113 | 0.064 | 0.122 | 0.084 | 0.083 | 0.078 | 0.050 |
+
+The mean has gained, mostly by woodcut. **Fineliner and hatch are still worse than with the release**, by 0.020 and 0.015. On a sheet of 40 blends every sketch shows its garment (model-labelled).
