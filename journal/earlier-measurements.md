@@ -206,3 +206,91 @@ With **real photos**, the earlier commit 7df886c3 took 15.4, 12.3 and 14.7 s, an
 
 [where-the-time-goes.md](where-the-time-goes.md#after-the-changes) has the runs that the manual listed, including the only ones with workers and with downlinks of 1 Mbit/s.
 During that peak a studio uploaded at most 17 KB, and 7 MB with the release.
+
+## The final runs on one machine
+
+The manual's peak with drawn data and its `sketchmix bench` rows ran on 82fd6edb, before 23c404e0 restored the teacher's schedule, which is in the untimed setup. A time budget skipped
+this version's third run at 32 pixels. Onboarding ran on cbb68f0c. Two fixes came after both: 8c28288a and 395bc0c0.
+
+## The manual's other figures before those runs
+
+These are of earlier commits, and "this version" is the one of each run. The commands are still in the manual. Only the drawn data, the onboarding and the deltas of 1 and 16 KB were measured again.
+
+### One machine
+
+With real photos, each of these ran once on a Zen 4, and every history verified. No mix of the first two was marked poor.
+
+| Load | p99, s | Its bound, s |
+|---|---|---|
+| `peak.json` | 5.2 | 4.3 |
+| `sleep.json`: all 900 mixes complete | 3.3 | 2.7 |
+| `kept-styles.json`: the slowest mix whose styles the requester has | 0.33 | |
+| The other requesters, without faults | 6.7 | |
+| While the busiest studio is lost; throttled; flapping | 5.7; 6.4; 5.8 | |
+| While the leader crashes | 3.5 | |
+
+The drawn data ran on a Zen 3 whose host was overloaded in all but this version's first run, which slowed both versions. Every history verified.
+
+| Pixels | p99, s | Its bound, s | The release's p99, s | Passing blends; the release's | Largest upload of a studio, with the setup |
+|---|---|---|---|---|---|
+| 16 | 1.0, 3.8, 1.4 | 0.8, 1.6, 0.9 | 8.6, 5.9, 22.3 | 295 to 296; 286 to 289 | 44 KB |
+| 32 | 3.3, 19.2, 14.7 | 2.7, 8.8, 8.1 | 40.8, 45.4, 74.9 | 295 to 296; 284 to 289 | 55 KB |
+
+On an idle host, the release takes 6 and 32 s.
+
+### Onboarding
+
+An agent with 2 slots joins with 15 styles and 20,000 pairs from real photos, 2,000 of them with 12 megapixels. The machine was a Zen 3 without AVX-512, and
+the runs without workers ran at the same time. They are of commit 60d0f25b, whose teacher had about half of this version's steps and two thirds of its pairs, so the final code takes longer.
+
+| Workers × slots | First mix, s | A partner's mix after the deletion of a trained pair, s | Of another pair, s | The agent's peak, MiB |
+|---|---|---|---|---|
+| None | 46.5, 46.6, 47.0 | 40.8, 41.9, 46.3 | 2.3, 2.6, 3.0 | 782 to 908 |
+| 3 × 4, on the same machine | 44.7 | | 1.5 | |
+| 12 × 1, which filled that machine | 61.5 | | 1.7 | |
+| Release 2f407166, none | 101.7, 103.5, 104.0 | 179; two runs were stopped | 1.0, 1.1, 1.7 | 678 |
+
+**Missed targets:** the first mix takes ten times the hardware limit of 4.7 s instead of twice, and workers do not cut it to a quarter. The one-time training is 83% of
+it, and runs on one machine. [The journal](onboarding-timeline.md) has the time by phase.
+
+### Large consortia
+
+These ran once on a Zen 3, at 16 pixels. With sleeping studios, and with a leader crash and a wiped node added, p99 was 1.2 s of the requester's
+awake time, and a node peaked at 0.96 GB.
+
+If 500 studios share 15 styles each with all, a node stores 217 MB and peaks at 1.1 GB. After a recovery, all deposits are back in 19 s.
+Sharing with all costs 100 bytes per other studio, which would be 18 GB per node at 10,000 studios. Sharing by lists has no such cost.
+
+### Coordinator
+
+`sketchmix bench` drives a cluster with synthetic studios that use the real client, and checks every version. Three nodes and the load shared
+an EPYC and one disk.
+
+| Delta | `--mixes`; `--inflight` | Uploads per second | The release's | Limit |
+|---|---|---|---|---|
+| 1 KB | 7,500; 2,000 | 49,700, 50,300, 49,300 | 46,700, 54,300, 58,200 | Applying commands in order |
+| 16 KB | 7,500; 600 | 18,900 | 18,600 | The disk |
+| 390 KB | 600; 100 | 612, 710, 434 | 456, 439, 557 | The disk |
+
+More nodes add no capacity. `scripts/measure-coordinator.py MEASUREMENT ./sketchmix` gives each of three nodes two vCPUs of an EPYC:
+
+| Measurement | Result |
+|---|---|
+| `storm`: all nodes of 10,000 studios restart | All reconnect in 31 s, with two elections. |
+| `idle`: 10,000 studios | 0.69 to 0.73 cores and 1.3 GiB per node |
+| `age`: one node without clients, after 200,000 mixes | 0.023 cores, from a minute after the last mix |
+| `flood`: one of 1,000 studios repeats a request | The others' median rises by at most 1.25 times. |
+
+**Missed targets:** in a flood's first five seconds, the others' p99 rises by up to 3.6 times instead of 2, to at most 52 ms. A storm should need only one election.
+
+### Training steps
+
+These are times on one vCPU of a busy Zen 5. `GODEBUG=cpu.avx512f=off` selects AVX2.
+
+| Work | AVX-512 | AVX2 | Eager PyTorch |
+|---|---|---|---|
+| A `-v2` discriminator's step at 16; 32; 256 pixels, ms | 0.09; 0.4; 1.8 | 0.11; 0.8; 4.4 | 2.6; 6.8; 10.8 |
+| A partner's new style at 256 pixels, without random strokes, ms | 66 to 80 | 121 to 139 | |
+| With random strokes, ms | 121 to 127 | 211 to 233 | |
+| A kept style, ms | 10 to 11 | 16 to 20 | |
+| A deposit, without its style's verdict of about 5 s, s | 4.7 to 6.2 | 9.8 to 10.2 | |

@@ -8,7 +8,7 @@ the training's arithmetic. `scripts/make-onboarding-archive.py` makes the data s
 ## Where the time goes
 
 Seconds on a Zen 3 with 32 vCPUs and AVX2. The three runs of 2f407166 and of 60d0f25b ran at the same time, and 09d6f8be ran beside one run with 12 workers.
-The teacher of 60d0f25b had half of the former steps, and has had three quarters since.
+The teacher of 60d0f25b had half of the former steps, and they have since been restored; see [the final code](#the-final-code).
 
 | Phase | 2f407166 | 09d6f8be | 60d0f25b | Limit |
 |---|---|---|---|---|
@@ -30,6 +30,20 @@ decoding, a second scan and the import from the cache. An unread pair costs no t
 
 With workers, all ran on the one host. With 12, it was full, and the same training took 92 CPU-seconds instead of 63, so that row shows the contention and not
 separate machines. Its decoding took 1.9 s. The deletion was not timed with workers, because those runs reached their timeouts.
+
+## The final code
+
+cbb68f0c alternated with 2f407166 on a Zen 3. All twelve partners trained first, and each timed join then waited for its turn. A run without workers ran beside one with them,
+and the deletions overlapped the release's next runs. The release's runs, and those with workers, ended at the first mix.
+
+| Seconds | 2f407166 | cbb68f0c |
+|---|---|---|
+| First mix | 104.6, 107.3, 103.6 | 65.3, 67.2, 64.4 |
+| With 3 workers of 4 slots | 107.1, 105.6, 100.7 | 50.7, 52.5, 50.4 |
+| A partner's mix after deleting an unread pair | | 0.7, 2.1, 0.8 |
+| The same for a read pair | | 58.4, 58.0, 49.6 |
+
+The first mix takes 19 s longer than on 60d0f25b, with the restored steps and pairs. The limit was not counted again: twice the steps double the teacher's 4.1 s, which gives about 9 s.
 
 ## What each change gains
 
