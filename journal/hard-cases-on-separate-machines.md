@@ -180,6 +180,7 @@ Seconds. The limit ends at the durable generator. The calm runs alternated with 
 | Approval, with no failed call of 502 | 5.44 | 5.51 | 0.75 | No: 7.3 |
 | Half have `--offline-use=false` | 4.93 | 5.00 | 0.74 | No: 6.8 |
 | Lists | 3.00 | 3.07 | 0.75 | Yes |
+| Deletions: all mixes; the 71 without those five | 228; 1.96 | 229 | 67 | Yes: all complete, after 3.4 times the limit |
 | 3,000 mixes | 23.1 | 23.5 | 1.07 | No: 22 |
 | 120 studios, 900 mixes | 5.24 | 5.30 | 0.86 | No: 6.2 |
 | Leader crash | 3.52 | 3.60 | 0.73 | Yes |
@@ -193,24 +194,25 @@ The limit of 8 downloads cost nothing that shows in the calm peak: a mix has its
 
 The calm column is the run with the highest p99.
 
-| | Calm | No deposits | Approval | 3,000 mixes | 120 studios | Leader crash |
-|---|---|---|---|---|---|---|
-| A request: typical; p99; slowest | 0.60; 3.38; 3.72 | 34.55; 45.51; 46.03 | 1.91; 5.44; 6.65 | 0.45; 23.14; 25.08 | 0.68; 5.24; 7.59 | 0.59; 3.52; 3.92 |
-| A studio's last request is acknowledged: half; 90%; last | 8.9; 9.9; 10.2 | 8.9; 9.9; 10.2 | 8.9; 9.9; 10.1 | 10.1; 10.3; 10.5 | 9.3; 10.0; 10.3 | 8.9; 9.9; 10.2 |
-| It has its last version | 8.9; 9.9; 10.2 | 44.7; 44.8; 44.9 | 9.8; 11.2; 11.5 | 10.1; 10.3; 10.5 | 9.3; 10.0; 10.3 | 8.9; 9.9; 10.2 |
-| It has its last deposit | 9.1; 10.0; 10.3 | 44.9; 45.1; 45.6 | 10.0; 11.4; 11.9 | 10.1; 10.3; 10.5 | 9.4; 10.1; 10.3 | 9.1; 10.0; 10.3 |
-| Its last generator is durable | 9.5; 10.5; 12.2 | 45.2; 46.5; 53.9 | 10.4; 12.7; 14.7 | 10.2; 19.7; 34.6 | 9.9; 11.3; 17.0 | 9.4; 10.3; 12.6 |
-| The long tail | 1.6 | 7.4 | 1.9 | 14.9 | 5.7 | 2.2 |
-| Studios' time up to the 90%, in %: computing; disk; receiving | 28.7; 0.7; 1.1 | 50.5; 0.1; 1.6 | 27.5; 0.5; 5.1 | 41.5; 1.4; 1.4 | 30.6; 0.7; 1.4 | 28.2; 0.6; 1.2 |
-| Waiting for the coordinator; for partners; for a designer | 7; 0; 62 | 0; 43; 4 | 5; 23; 39 | 12; 0; 44 | 6; 0; 61 | 8; 0; 62 |
-| Sending: an uplink's busy time, mean; highest | 0.1; 0.1 | 0.4; 0.5 | 0.2; 0.6 | 0.5; 0.7 | 0.1; 0.1 | 0.1; 0.1 |
-| A typical request: queued; computing; disk | 0.01; 0.34; 0.02 | 0.41; 0.45; 0.01 | 0.03; 0.36; 0.01 | 0.01; 0.13; 0.02 | 0.00; 0.40; 0.02 | 0.01; 0.32; 0.01 |
-| Receiving; coordinator; partners | 0.02; 0.17; 0.00 | 0.21; 0.16; 33.22 | 0.17; 0.14; 1.16 | 0.01; 0.25; 0.00 | 0.03; 0.19; 0.00 | 0.03; 0.18; 0.01 |
-| The slowest 1%: queued; computing; disk | 1.99; 1.31; 0.01 | 1.21; 1.03; 0.01 | 3.48; 1.24; 0.01 | 22.88; 0.15; 0.07 | 4.71; 1.16; 0.04 | 2.56; 0.98; 0.01 |
-| Receiving; coordinator; partners | 0.14; 0.09; 0.01 | 0.54; 0.19; 42.72 | 0.26; 0.09; 1.17 | 0.00; 0.37; 0.01 | 0.09; 0.12; 0.00 | 0.14; 0.12; 0.01 |
+| | Calm | No deposits | Approval | Deletions | 3,000 mixes | 120 studios | Leader crash |
+|---|---|---|---|---|---|---|---|
+| A request: typical; p99; slowest | 0.60; 3.38; 3.72 | 34.55; 45.51; 46.03 | 1.91; 5.44; 6.65 | 54.09; 228.35; 231.35 | 0.45; 23.14; 25.08 | 0.68; 5.24; 7.59 | 0.59; 3.52; 3.92 |
+| A studio's last request is acknowledged: half; 90%; last | 8.9; 9.9; 10.2 | 8.9; 9.9; 10.2 | 8.9; 9.9; 10.1 | 8.9; 9.9; 10.2 | 10.1; 10.3; 10.5 | 9.3; 10.0; 10.3 | 8.9; 9.9; 10.2 |
+| It has its last version | 8.9; 9.9; 10.2 | 44.7; 44.8; 44.9 | 9.8; 11.2; 11.5 | 228.7; 228.8; 228.8 | 10.1; 10.3; 10.5 | 9.3; 10.0; 10.3 | 8.9; 9.9; 10.2 |
+| It has its last deposit | 9.1; 10.0; 10.3 | 44.9; 45.1; 45.6 | 10.0; 11.4; 11.9 | 228.8; 229.1; 229.3 | 10.1; 10.3; 10.5 | 9.4; 10.1; 10.3 | 9.1; 10.0; 10.3 |
+| Its last generator is durable | 9.5; 10.5; 12.2 | 45.2; 46.5; 53.9 | 10.4; 12.7; 14.7 | 229.0; 230.0; 241.2 | 10.2; 19.7; 34.6 | 9.9; 11.3; 17.0 | 9.4; 10.3; 12.6 |
+| The long tail | 1.6 | 7.4 | 1.9 | 11.1 | 14.9 | 5.7 | 2.2 |
+| Studios' time up to the 90%, in %: computing; disk; receiving | 28.7; 0.7; 1.1 | 50.5; 0.1; 1.6 | 27.5; 0.5; 5.1 | 8.5; 0.0; 0.2 | 41.5; 1.4; 1.4 | 30.6; 0.7; 1.4 | 28.2; 0.6; 1.2 |
+| Waiting for the coordinator; for partners; for a designer | 7; 0; 62 | 0; 43; 4 | 5; 23; 39 | 0; 78; 13 | 12; 0; 44 | 6; 0; 61 | 8; 0; 62 |
+| Sending: an uplink's busy time, mean; highest | 0.1; 0.1 | 0.4; 0.5 | 0.2; 0.6 | 0.6; 2.2 | 0.5; 0.7 | 0.1; 0.1 | 0.1; 0.1 |
+| A typical request: queued; computing; disk | 0.01; 0.34; 0.02 | 0.41; 0.45; 0.01 | 0.03; 0.36; 0.01 | 0.07; 0.45; 0.01 | 0.01; 0.13; 0.02 | 0.00; 0.40; 0.02 | 0.01; 0.32; 0.01 |
+| Receiving; coordinator; partners | 0.02; 0.17; 0.00 | 0.21; 0.16; 33.22 | 0.17; 0.14; 1.16 | 0.20; 0.20; 53.09 | 0.01; 0.25; 0.00 | 0.03; 0.19; 0.00 | 0.03; 0.18; 0.01 |
+| The slowest 1%: queued; computing; disk | 1.99; 1.31; 0.01 | 1.21; 1.03; 0.01 | 3.48; 1.24; 0.01 | 5.53; 2.63; 0.05 | 22.88; 0.15; 0.07 | 4.71; 1.16; 0.04 | 2.56; 0.98; 0.01 |
+| Receiving; coordinator; partners | 0.14; 0.09; 0.01 | 0.54; 0.19; 42.72 | 0.26; 0.09; 1.17 | 0.43; 0.45; 221.22 | 0.00; 0.37; 0.01 | 0.09; 0.12; 0.00 | 0.14; 0.12; 0.01 |
 
 The last are last for the same reasons as above. At half the speed the laptops' queues grow more than twofold, which the limit does not show, because its scheduler sacrifices 1% of the requests.
 With 3,000 mixes the last laptop computed for 33.6 of its 34.6 s, on 38 new and 241 kept styles, and its host withheld 69 CPU-seconds from its 4 vCPUs. With approval a laptop still trains 32 new styles instead of 20.
+After their deletions the two laptops train in full for 186 and 219 s.
 
 ### Style distance
 
@@ -219,6 +221,6 @@ The method is that of [the sketches](#the-sketches), and the release's row now i
 | Build | Mean | Brush | Double | Fineliner | Hatch | Marker | Pencil | Ruled | Stipple | Wash | Woodcut |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | 2f407166 | 0.096 | 0.102 | 0.090 | 0.056 | 0.098 | 0.077 | 0.136 | 0.089 | 0.080 | 0.084 | 0.146 |
-| cbb68f0c | 0.083 | 0.079 | 0.077 | 0.076 | 0.113 | 0.064 | 0.122 | 0.084 | 0.083 | 0.078 | 0.050 |
+| cbb68f0c | 0.083 | 0.079 | 0.077 | 0.076 | 0.113 | 0.064 | 0.122 | 0.084 | 0.083 | 0.078 | 0.049 |
 
 The mean has gained, mostly by woodcut. **Fineliner and hatch are still worse than with the release**, by 0.020 and 0.015. On a sheet of 40 blends every sketch shows its garment (model-labelled).
