@@ -70,6 +70,9 @@ cause is inferred: the old settings were not run again beside the new ones in a 
 That run of the other packages also showed that `TestOutdatedHomeOfThePreviousReleaseKeepsALaterStandby` failed in half of its runs. The simulated clock does not order
 goroutines, and its restored backup, which knows of no standby, sometimes lacked the last write. No lease can protect that write, so the backup now has it.
 
+The first two whole runs with these settings, beside a load of 40 to 100, each failed one test that does not depend on the host: a page listed an ID whose test had just been removed, and
+[a faint speck shrank a garment](bugs/faint-speck-shrinks-a-garment.md). The mask tests of `studio/correction` had also failed once `Dilate` no longer rounded shares to a mask. They now pass it masks.
+
 ## Slow packages
 
 With the race detector, `studio/styles` took 12 to 19 minutes and `coordinator/state` about 8, mostly on one core. These runs had `GOMAXPROCS=6` beside a load of 40 to 100,
