@@ -1091,7 +1091,7 @@ func (*RegisterModelResponse) Descriptor() ([]byte, []int) {
 // AuditEvent is one change of the consortium. A repeated request that changes nothing has none.
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From 1, without gaps.
+	// From 1, without gaps, except that a restore or a recovery skips the numbers of the events that it has lost.
 	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The leader's wall clock.
 	UnixMs int64       `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`

@@ -1273,7 +1273,7 @@ func (x *ReadLedgerResponse) GetEntries() []*LedgerEntry {
 	return nil
 }
 
-// LedgerEntry records bytes that left the studio: one transmission of a delta, or protocol overhead if mix is 0.
+// LedgerEntry records bytes that an agent has sent to the coordinator: one transmission of a delta or a deposit, or else protocol overhead.
 type LedgerEntry struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	UnixMs    int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`

@@ -1716,7 +1716,7 @@ func (x *DrawResponse) GetMix() uint64 {
 // Sketch holds png, svg, pdf or error.
 type Sketch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its text chunks carry the mix ID, the version and the weights.
+	// Its text chunks carry the mix's ID and number, the model, the version, the seed, the shares and the photo's digest, but no studio or style.
 	Png []byte `protobuf:"bytes,1,opt,name=png,proto3" json:"png,omitempty"`
 	// Why the photo could not be read.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`

@@ -455,7 +455,7 @@ type StyleProfile struct {
 	Style string `protobuf:"bytes,1,opt,name=style,proto3" json:"style,omitempty"`
 	// At most 1,024 bytes.
 	Description string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
-	// Opaque. It changes when the style's pairs do.
+	// Opaque. It identifies the pairs from which the style is learned, so a rename or a change outside the sample keeps it.
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The coordinator sets it from the studio's consent.
 	RequiresApproval bool `protobuf:"varint,4,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`

@@ -28,8 +28,8 @@ the coordinator enforces your list and your vetoes at those times, and a withdra
 With --require-approval, or after "sketchmix studio share LIST --offline-use=false", the agent grants it to each mix instead.
 
 Your studio also sends training updates. Those of the built-in models are not trained on your sketches themselves, but they
-reveal the style approximately to the consortium's coordinator and to every studio in the mix. A mix that your own designers
-request with a style that you do not share sends none.
+reveal the style approximately to the consortium's coordinator, to the requester and, in live rounds, to every studio in the mix.
+A mix that your own designers request with a style that you do not share sends none.
 If you enable an external model, your own trainer computes its updates, and those can reveal single drawings.
 `
 

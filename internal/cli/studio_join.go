@@ -27,8 +27,8 @@ func newStudioJoinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "join TOKEN --data DIR --share-with all|none|LIST",
 		Short: "Join a consortium with the administrator's invitation",
-		Long: "Join a consortium. The studio's key is generated here and is never sent. Only `sketchmix studio backup`\n" +
-			"copies it, into a file that your passphrase encrypts.\n" +
+		Long: "Join a consortium. The studio's key is generated here and is never sent. Only the studio's manual and scheduled\n" +
+			"backups copy it, into files that your passphrase encrypts. A standby generates its own.\n" +
 			"If the command is interrupted, run it again with the same token before you start the agent.\n" +
 			"In a home that has joined before, stop the agent first. The join ends that home's tokens and workers.\n\n" + sharingNotice,
 		Example: "  sketchmix studio join smx1_... --data ~/drawings --share-with studio-07,studio-19",

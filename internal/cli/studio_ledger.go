@@ -38,9 +38,11 @@ type ledgerLine struct {
 func newStudioLedgerCommand() *cobra.Command {
 	var since dayDuration
 	command := attachAgentQuery(&cobra.Command{
-		Use:     "ledger",
-		Short:   "List every byte that has left the studio: each delta and deposit, and the protocol's overhead per hour",
-		Long:    "List every byte that has left the studio, oldest first. --json prints one object per line.",
+		Use:   "ledger",
+		Short: "List what the agent has sent to the coordinator: each delta and deposit, and the protocol's overhead per hour",
+		Long: "List what the agent has sent to the coordinator, oldest first. --json prints one object per line.\n" +
+			"Traffic with the studio's own workers, standby and designers is not listed. After a takeover, the previous\n" +
+			"agent's last entries may be missing until it returns.",
 		Example: "  sketchmix studio ledger --since 7d\n  sketchmix studio ledger --json > ledger.jsonl",
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {

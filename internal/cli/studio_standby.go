@@ -32,7 +32,7 @@ func newStudioStandbyCommand() *cobra.Command {
 func newStandbyAddCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:     "add NAME",
-		Short:   "Print a token for one standby, which is valid for a day and gives all of the studio's keys and data",
+		Short:   "Print a token for one standby, which is valid for a day and gives the studio's sealing keys, tokens and data",
 		Example: "  sketchmix studio standby add desk-1",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {

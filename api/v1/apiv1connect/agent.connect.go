@@ -232,7 +232,8 @@ type AgentServiceClient interface {
 	GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error)
 	// SignOut ends the session whose token the caller has sent, and the sessions that it has opened.
 	SignOut(context.Context, *connect.Request[v1.SignOutRequest]) (*connect.Response[v1.EmptyResponse], error)
-	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
+	// SetSharing enforces a restriction in the agent at once, even if the coordinator is unreachable, and sends it on reconnection.
+	// A widening needs the coordinator: without it, the call fails and nothing wider is queued.
 	SetSharing(context.Context, *connect.Request[v1.SetLocalSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
 	UpdatePolicy(context.Context, *connect.Request[v1.StudioPolicy]) (*connect.Response[v1.StudioPolicy], error)
 	UpdateLimits(context.Context, *connect.Request[v1.ComputeLimits]) (*connect.Response[v1.ComputeLimits], error)
@@ -1060,7 +1061,8 @@ type AgentServiceHandler interface {
 	GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error)
 	// SignOut ends the session whose token the caller has sent, and the sessions that it has opened.
 	SignOut(context.Context, *connect.Request[v1.SignOutRequest]) (*connect.Response[v1.EmptyResponse], error)
-	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
+	// SetSharing enforces a restriction in the agent at once, even if the coordinator is unreachable, and sends it on reconnection.
+	// A widening needs the coordinator: without it, the call fails and nothing wider is queued.
 	SetSharing(context.Context, *connect.Request[v1.SetLocalSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
 	UpdatePolicy(context.Context, *connect.Request[v1.StudioPolicy]) (*connect.Response[v1.StudioPolicy], error)
 	UpdateLimits(context.Context, *connect.Request[v1.ComputeLimits]) (*connect.Response[v1.ComputeLimits], error)

@@ -66,7 +66,8 @@ type ExecutorServiceClient interface {
 	// CompleteTask ends a lease, also that of a cancelled task. It is refused if the result is invalid. The result of a
 	// lost lease is ignored.
 	CompleteTask(context.Context, *connect.Request[v1.CompleteTaskRequest]) (*connect.Response[v1.CompleteTaskResponse], error)
-	// ReadPairs returns one page of a style's pairs to an external trainer. It refuses a worker.
+	// ReadPairs returns one page of a style's pairs to an external trainer. It refuses a worker's own connection.
+	// A remote trainer calls it through a worker that has allow-sketches.
 	ReadPairs(context.Context, *connect.Request[v1.ReadPairsRequest]) (*connect.Response[v1.ReadPairsResponse], error)
 	// ReadBase returns a style's one-time training, which is all that a worker needs of it.
 	ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error)
@@ -188,7 +189,8 @@ type ExecutorServiceHandler interface {
 	// CompleteTask ends a lease, also that of a cancelled task. It is refused if the result is invalid. The result of a
 	// lost lease is ignored.
 	CompleteTask(context.Context, *connect.Request[v1.CompleteTaskRequest]) (*connect.Response[v1.CompleteTaskResponse], error)
-	// ReadPairs returns one page of a style's pairs to an external trainer. It refuses a worker.
+	// ReadPairs returns one page of a style's pairs to an external trainer. It refuses a worker's own connection.
+	// A remote trainer calls it through a worker that has allow-sketches.
 	ReadPairs(context.Context, *connect.Request[v1.ReadPairsRequest]) (*connect.Response[v1.ReadPairsResponse], error)
 	// ReadBase returns a style's one-time training, which is all that a worker needs of it.
 	ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error)

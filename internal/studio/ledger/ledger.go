@@ -1,4 +1,4 @@
-// Package ledger records every byte that leaves a studio.
+// Package ledger records every byte that an agent sends to the coordinator.
 //
 // Each complete transmission of a delta has its own entry. The entry of the first is written before the delta is sent, so
 // that a crash cannot hide it, and becomes a partial one if the upload is aborted or resumes an earlier one. All other bytes (TLS, framing,

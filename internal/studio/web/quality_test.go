@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +12,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
+	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/web"
 )
 
 func TestOwnerSeesThatAStyleWasLearnedPoorly(t *testing.T) {
@@ -29,4 +33,38 @@ func TestOwnerSeesThatAStyleWasLearnedPoorly(t *testing.T) {
 	page.Navigate(paris.startAgent().getOwnerLink())
 	page.Click("nav a", "Our styles")
 	page.WaitForText("[data-part=quality]", "learned poorly")
+}
+
+// poorTrainer marks every partner's style as poor.
+type poorTrainer struct{ training.DepositTrainer }
+
+func (t poorTrainer) LearnPartner(ctx context.Context, task training.PartnerTask) (*training.PartnerStyle, error) {
+	style, err := t.DepositTrainer.LearnPartner(ctx, task)
+	if err == nil {
+		style.QualityProblem = "its strokes are missing"
+	}
+	return style, err
+}
+
+func TestDesignerSeesThatAPartnersStyleWasLearnedPoorly(t *testing.T) {
+	t.Parallel()
+	page, models := browsertest.OpenPage(t), gan.ListTestModels()
+	model := models[slices.IndexFunc(models, studio.Model.UsesDeposits)]
+	newTrainer := model.NewDepositTrainer
+	model.NewDepositTrainer = func(base []byte) (training.DepositTrainer, error) {
+		trainer, err := newTrainer(base)
+		return poorTrainer{trainer}, err
+	}
+	_, paris, _ := startDepositorsWith(t, []studio.Model{model})
+	paris.startMixOnPage(page, "lagos")
+	page.WaitForText(".mix-view .state", "Poor result")
+	page.WaitForText(".mix-view", "its strokes are missing")
+}
+
+// startMixOnPage signs in as a new designer.
+func (s *testStudio) startMixOnPage(page *browsertest.Page, partner string) {
+	page.Navigate(web.FormatSignInLink(s.URL, s.addDesigner("alice")))
+	page.Click("a", "New mix")
+	page.Click(".partner", partner)
+	page.Click("button", "Start mixing")
 }

@@ -19,7 +19,11 @@ import (
 )
 
 func startTwoDepositors(t *testing.T) (cluster *coordinatortest.Cluster, paris, lagos *testStudio) {
-	models := gan.ListTestModels()
+	return startDepositorsWith(t, gan.ListTestModels())
+}
+
+// startDepositorsWith uses the first of models that has deposits.
+func startDepositorsWith(t *testing.T, models []studio.Model) (cluster *coordinatortest.Cluster, paris, lagos *testStudio) {
 	model := models[slices.IndexFunc(models, studio.Model.UsesDeposits)]
 	cluster = coordinatortest.StartCluster(t, 1, model.Definition)
 	return cluster, enrollTrainingStudio(t, cluster, "paris", 0, model).startAgent(), enrollTrainingStudio(t, cluster, "lagos", 1, model).startAgent()
