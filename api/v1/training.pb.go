@@ -225,7 +225,8 @@ type RoundTask struct {
 	Version uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// For an external model: earlier rounds of this studio in the per-member phase.
 	RowCount uint32 `protobuf:"varint,6,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	// The trunk: the averaged tensors, concatenated in manifest order.
+	// The trunk: the averaged tensors, concatenated in manifest order. If the budget is below one bit per weight of the phase,
+	// it includes this studio's changes that no delta has carried yet.
 	Shared []float32 `protobuf:"fixed32,7,rep,packed,name=shared,proto3" json:"shared,omitempty"`
 	// For an external model: this studio's per-member tensors, concatenated in manifest order.
 	Row []float32 `protobuf:"fixed32,8,rep,packed,name=row,proto3" json:"row,omitempty"`

@@ -58,10 +58,13 @@ func (l *Layout) EncodeDeltaWithFeedback(phase uint32, base, trained, residual [
 		}
 		squareSums[i] = sumSquares(tensor.sliceValues(vector))
 	}
+	input := quantization{vector: vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: budgetBytes}
 	var fits []stepFit
-	delta.Payload, fits = set.quantizeVector(quantization{
-		vector: vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: budgetBytes,
-	})
+	delta.Payload, fits = set.quantizeVector(input)
+	if set.isSparse(budgetBytes) && len(delta.Payload) < budgetBytes/2 {
+		set.keepLargestValues(input)
+		delta.Payload, fits = set.quantizeVector(input)
+	}
 	remainder, coder := slices.Clone(vector), blockCoderPool.Get().(*blockCoder)
 	defer blockCoderPool.Put(coder)
 	for tensorIndex, tensor := range set.tensors {

@@ -1,32 +1,35 @@
 package model
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
-// Each member moves a fifth of the way to one optimum per round. The residuals delay that, and a long delay overshoots.
+// Each member moves a fifth of the way to its optimum per round. The residuals delay that, and a long delay must not overshoot.
 func TestTrunkApproachesTheOptimumUnderATightBudget(t *testing.T) {
 	const size, roundCount, scale = 4000, 60, 0.01
-	// measureError returns the trunk's final distance to the optimum, relative to the initial one.
-	measureError := func(bitsPerWeight float64) float64 {
+	// measureError returns the trunk's final distance to the mean of the members' optima, relative to the initial one.
+	measureError := func(bitsPerWeight float64, disagreement float32) float64 {
 		mix, budgetBytes := newSimulatedMix(t, newTrunkManifest(size, 2000, roundCount)), int(bitsPerWeight*size/8)
-		averager, optimum := mix.layout.NewAverager(budgetBytes), generateNormalValues(size, scale, 1)
-		var residual []float32
+		averager, optimum, offsets := mix.layout.NewAverager(budgetBytes), generateNormalValues(size, scale, 1), generateNormalValues(size, scale, 2)
+		var residuals [2][]float32
 		for range roundCount {
-			base, trained := mix.weights.GetShared(), make([]float32, size)
-			for i := range trained {
-				trained[i] = base[i] + (optimum[i]-base[i])/5
+			var payloads [][]byte
+			for member, offsetFactor := range []float32{-disagreement, disagreement} {
+				base, trained := mix.weights.GetShared(), make([]float32, size)
+				mix.layout.AddDelayedChange(0, base, residuals[member], budgetBytes)
+				for i := range trained {
+					trained[i] = base[i] + (optimum[i]+offsetFactor*offsets[i]-base[i])/5
+				}
+				delta, err := mix.layout.EncodeDeltaWithFeedback(0, base, trained, residuals[member], budgetBytes)
+				require.NoError(t, err)
+				residuals[member], payloads = delta.Residual, append(payloads, delta.Payload)
 			}
-			delta, err := mix.layout.EncodeDeltaWithFeedback(0, base, trained, residual, budgetBytes)
-			require.NoError(t, err)
-			residual = delta.Residual
-			update, _, err := averager.AverageRound([][]byte{delta.Payload, delta.Payload})
+			update, _, err := averager.AverageRound(payloads)
 			require.NoError(t, err)
 			receipt := &apiv1.Receipt{Version: mix.weights.GetVersion() + 1, UpdateDigest: Digest(update)}
 			receipt.Hash = HashReceipt(mix.weights.GetHash(), receipt)
@@ -34,10 +37,18 @@ func TestTrunkApproachesTheOptimumUnderATightBudget(t *testing.T) {
 		}
 		return measureRMSError(optimum, mix.weights.GetShared()) / scale
 	}
-	require.Less(t, measureError(1), 0.01)
-	var violation error
-	if relativeError := measureError(0.16); relativeError >= 1 {
-		violation = fmt.Errorf("at 0.16 bit per weight, the trunk ends %.1f times as far from the optimum as it began", relativeError)
-	}
-	knownbug.ExpectFailure(t, "sparse-trunk", violation)
+	require.Less(t, measureError(1, 0), 0.01)
+	require.Less(t, measureError(0.5, 0), 0.01)
+	require.Less(t, measureError(0.16, 0), 0.25)
+	require.Less(t, measureError(0.3, 0.5), 0.4)
+}
+
+func TestSparseDeltaCarriesValuesOfOneMagnitude(t *testing.T) {
+	const size, budgetBytes = 4000, 100
+	layout, trained := newSimulatedMix(t, newTrunkManifest(size, 2000, 1)).layout, slices.Repeat([]float32{1.0 / 128}, size)
+	delta, err := layout.EncodeDeltaWithFeedback(0, make([]float32, size), trained, nil, budgetBytes)
+	require.NoError(t, err)
+	require.Less(t, len(delta.Payload), budgetBytes)
+	delayed := slices.DeleteFunc(delta.Residual, func(value float32) bool { return value < trained[0]/10 })
+	require.Equal(t, 8*budgetBytes/sparseValueBits, size-len(delayed))
 }

@@ -74,6 +74,9 @@ func (s *testStudio) buildExternalReport(granted *apiv1.Lease, failure string) *
 		trained := model.NamedTensor{
 			Name: granted.GetTrainableTensors()[0], Shape: []int{8}, Values: slices.Repeat([]float32{s.trainer.rowValue}, 8),
 		}
+		if trunk := s.trainer.externalTrunk; trunk != nil && trained.Name == "trunk" {
+			trained.Shape, trained.Values = []int{len(trunk)}, trunk
+		}
 		report.Tensors, err = safetensors.EncodeTensors([]model.NamedTensor{trained}, nil)
 		assert.NoError(s.t, err)
 	} else {

@@ -70,6 +70,8 @@ func newTestModel(t *testing.T, name string, roundTimeout time.Duration) *apiv1.
 type fakeTrainer struct {
 	rowValue      float32
 	isTeacherPoor bool
+	// externalTrunk, if set, is the result of each averaged round of the external model.
+	externalTrunk []float32
 	// The hooks, if set, run before a task returns. They are set before the agent starts.
 	roundHook     func(context.Context, *apiv1.RoundTask, *apiv1.RoundResult) error
 	generatorHook func(context.Context, *apiv1.GeneratorTask, *apiv1.GeneratorResult) error

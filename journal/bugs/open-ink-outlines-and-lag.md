@@ -1,4 +1,4 @@
-# Open: too much ink, blends near the own style (K5), wrong outlines (files/05) and a late trunk (sparse-trunk)
+# Open: too much ink, blends near the own style (K5) and wrong outlines (files/05)
 
 Independent testers (models) found these. A developer (a model) made the attempts below, and kept none.
 
@@ -46,4 +46,4 @@ The set-up is that of leads-of-the-state-machine.md. Each cell has the final rel
 | Added to the weights from which the member trains | 0.67, 0.29 | 0, 0.20 | 0, 0.13 | 0, 0.07 |
 
 Only the last helps, and it loses nothing. But a trainer would no longer start from the committed version, which changes what external trainers are told.
-It was simulated only, and is the next thing to try.
+It is now built: see sparse-trunk.md.

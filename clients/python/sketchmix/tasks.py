@@ -51,7 +51,10 @@ class TrainingTask:
 
 @dataclass(frozen=True)
 class RoundTask(TrainingTask):
-    """One round of training. Per-member tensors hold this studio's row."""
+    """One round of training. Per-member tensors hold this studio's row.
+
+    If the budget is below one bit per weight of the phase, its tensors include this studio's changes that no delta has carried yet.
+    """
 
     phase: int
     version: int

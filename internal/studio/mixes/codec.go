@@ -20,6 +20,7 @@ type Weights interface {
 // Codec converts between a trainer's floats and the payloads of one mix. model.Layout documents the methods.
 type Codec interface {
 	NewWeights(spec *apiv1.MixSpec) Weights
+	AddDelayedChange(phase uint32, shared, residual []float32, budgetBytes int)
 	EncodeDeltaWithFeedback(phase uint32, base, trained, residual []float32, budgetBytes int) (model.Delta, error)
 	EncodeHead(head model.Head, budgetBytes int) ([]byte, error)
 	DecodeHead(plaintext []byte) (model.Head, error)

@@ -96,6 +96,9 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 			if m.plan.IsPerMember(key.phase) && m.getMember().GetRowCount() == 0 {
 				residual = nil // It is the trunk's.
 			}
+			if round := task.GetRound(); round != nil {
+				m.codec.AddDelayedChange(key.phase, round.Shared, residual, m.getBudgetBytes())
+			}
 			return nil
 		})
 		return task, err

@@ -56,6 +56,8 @@ func (loadCodec) NewWeights(spec *apiv1.MixSpec) mixes.Weights {
 	return &loadWeights{receipt: &apiv1.Receipt{Hash: spec.GetGenesisHash()}}
 }
 
+func (loadCodec) AddDelayedChange(uint32, []float32, []float32, int) {}
+
 func (c loadCodec) EncodeDeltaWithFeedback(phase uint32, _, _, _ []float32, _ int) (model.Delta, error) {
 	return model.Delta{Payload: loadmodel.GenerateDelta(c.plan, phase, rand.Uint64())}, nil
 }
