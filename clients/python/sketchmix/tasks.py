@@ -53,7 +53,7 @@ class TrainingTask:
 class RoundTask(TrainingTask):
     """One round of training. Per-member tensors hold this studio's row.
 
-    If the budget is below one bit per weight of the phase, its tensors include this studio's changes that no delta has carried yet.
+    If the budget is below one bit per weight of the phase, its tensors include this studio's changes that await upload.
     """
 
     phase: int
