@@ -75,7 +75,7 @@ func (a *admission) judgeSketches(sketches []*scannedSketch) (verdicts []Verdict
 func (a *admission) judgeSketch(sketch *scannedSketch) Verdict {
 	switch {
 	case !a.style.sharing.IsShared():
-		if hold := a.findEditedHold(a.style, sketch); hold != nil {
+		if hold := a.findEditedHold(a.style, sketch.key, sketch.PhotoDigest); hold != nil {
 			return newHold(hold)
 		}
 	case !sketch.isDecoded():

@@ -17,7 +17,7 @@ import (
 // Decide returns the records that make state match scan. It changes neither.
 func Decide(state *State, scan *Scan) *Decision {
 	d := &decider{
-		scan: scan, builder: NewBuilder(state), stylesByID: map[string]*scannedStyle{},
+		scan: scan, initialState: state, builder: NewBuilder(state), stylesByID: map[string]*scannedStyle{},
 		isFirstScan: len(state.stylesByID) == 0, identifiedHolds: map[assignmentKey]*pb.Assignment{},
 		decision: Decision{
 			Restriction: &pb.Change{}, Widenings: map[string]*pb.Change{}, Verdicts: map[string][]Verdict{},
@@ -54,6 +54,8 @@ func Decide(state *State, scan *Scan) *Decision {
 type decider struct {
 	scan     *Scan
 	decision Decision
+	// initialState is the argument of Decide.
+	initialState *State
 	// state is that of builder, which has every change of decision so far. Absences are recorded last.
 	builder         *Builder
 	state           *State

@@ -4,6 +4,7 @@ package membership
 // A shared style compares every new sketch with all less shared ones. A private style compares only with the held ones.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ type holdIndex struct {
 	// signatures is parallel to holds.
 	holds                     []*pb.Assignment
 	signatures, allSignatures []resemblance.Signature
-	// ownPhotos and ownSignatures are those of the decoded pairs that the style used before the scan.
+	// ownPhotos and ownSignatures are those of the pairs that the style used before the scan, and that an earlier one has compared with the holds.
 	ownPhotos     map[string]bool
 	ownSignatures []resemblance.Signature
 
@@ -36,10 +37,11 @@ func (d *decider) indexHolds(style *scannedStyle) *holdIndex {
 		if signature != nil {
 			index.allSignatures = append(index.allSignatures, *signature)
 		}
+		if own := d.initialState.findAssignment(key, style.id); isInUse(own) && hasBeenCompared(own) {
+			index.addOwnPair(own, signature)
+		}
 		for position, assignment := range d.previousAssignments[key] {
-			if assignment.GetStyleId() == style.id && isInUse(assignment) && !d.isNewlyDecoded[key] {
-				index.addOwnPair(assignment, signature)
-			} else if isHoldAgainst(assignment, style.id) && !isSuperseded(d.previousAssignments[key], position) {
+			if isHoldAgainst(assignment, style.id) && !isSuperseded(d.previousAssignments[key], position) {
 				index.addHold(assignment, signature)
 			}
 		}
@@ -47,6 +49,11 @@ func (d *decider) indexHolds(style *scannedStyle) *holdIndex {
 	index.getCollection = sync.OnceValue(func() *resemblance.Collection { return resemblance.NewCollection(index.signatures) })
 	index.getOwnCollection = sync.OnceValue(func() *resemblance.Collection { return resemblance.NewCollection(index.ownSignatures) })
 	return index
+}
+
+// hasBeenCompared reports whether the recorded photos of own may exempt other pairs from a hold. findEditedHold waits for the sketch.
+func hasBeenCompared(own *pb.Assignment) bool {
+	return sketchKey(own.GetSketch()).isDigest() || own.GetIsReleased()
 }
 
 func (x *holdIndex) addOwnPair(own *pb.Assignment, signature *resemblance.Signature) {
@@ -69,24 +76,37 @@ func (x *holdIndex) addHold(hold *pb.Assignment, signature *resemblance.Signatur
 	}
 }
 
-// hasNewPixels reports whether own has taken a pair undecoded, whose sketch or photo this scan is the first to see. The sketch may come first.
-func (d *decider) hasNewPixels(own *pb.Assignment, sketch *scannedSketch) bool {
-	location := findLocation(own, sketch.Pair, 0)
-	isNewPhoto := sketch.PhotoDigest != "" && location != nil && len(location.GetPhotoDigest()) == 0 && len(d.state.assignments[sketch.key]) == 1
-	return !own.GetIsReleased() && (d.isNewlyDecoded[sketch.key] || isNewPhoto)
+// findHoldOfNewPixels is findEditedHold for the pairs that own has taken undecoded. It compares a pair in the scan that first records its
+// sketch, and in the one that first records its photo under that sketch, whichever file of whichever copy is decoded first.
+func (d *decider) findHoldOfNewPixels(style *scannedStyle, own *pb.Assignment, sketch *scannedSketch) *pb.Assignment {
+	for position, index := range sketch.pairIndexes {
+		location := findLocation(own, &style.Pairs[index], position)
+		photoDigest := cmp.Or(style.Pairs[index].PhotoDigest, string(location.GetPhotoDigest()))
+		isNewPhoto := location != nil && photoDigest != "" && !slices.ContainsFunc(d.initialState.assignments[sketch.key], func(other *pb.Assignment) bool {
+			return other.GetIsReleased() || (other.GetStatus() == statusAssigned && findLocation(other, &Pair{PhotoDigest: photoDigest}, position) != nil)
+		})
+		if !own.GetIsReleased() && (isNewPhoto || d.isNewlyDecoded[sketch.key]) {
+			if hold := d.findEditedHold(style, sketch.key, photoDigest); hold != nil {
+				return hold
+			}
+		}
+	}
+	return nil
 }
 
-// findEditedHold returns the hold of a pair of which sketch may be an edit, or nil.
-func (d *decider) findEditedHold(style *scannedStyle, sketch *scannedSketch) *pb.Assignment {
-	if sketch.SketchDigest == "" || d.isFirstScan {
+// findEditedHold returns the hold of a pair of which the one with key and photoDigest may be an edit, or nil. photoDigest may be "".
+func (d *decider) findEditedHold(style *scannedStyle, key sketchKey, photoDigest string) *pb.Assignment {
+	if !key.isDigest() || d.isFirstScan {
 		return nil
 	}
 	if style.holdIndex == nil {
 		style.holdIndex = d.indexHolds(style)
 	}
 	index, appearanceTime := style.holdIndex, d.scan.Time
-	if own := d.state.findAssignment(sketch.key, style.id); isInUse(own) {
-		appearanceTime = time.Unix(0, own.GetChangeTimeNs())
+	for _, other := range d.state.assignments[key] {
+		if changeTime := time.Unix(0, other.GetChangeTimeNs()); isInUse(other) && changeTime.Before(appearanceTime) {
+			appearanceTime = changeTime
+		}
 	}
 	isMoved := func(hold *pb.Assignment) bool {
 		disappearanceTime := d.scan.Time
@@ -96,22 +116,23 @@ func (d *decider) findEditedHold(style *scannedStyle, sketch *scannedSketch) *pb
 		return !d.isScanned(hold) && appearanceTime.Sub(disappearanceTime).Abs() <= maxMoveDuration
 	}
 	// Designers often draw the same garments, so a photo holds no pair that precedes the hold, or follows the held pair's deletion.
-	for _, hold := range index.byPhoto[sketch.PhotoDigest] {
-		if isMoved(hold) || (!hold.GetIsAbsent() && hold.GetChangeTimeNs() < appearanceTime.UnixNano() && !index.ownPhotos[sketch.PhotoDigest]) {
+	for _, hold := range index.byPhoto[photoDigest] {
+		if isMoved(hold) || (!hold.GetIsAbsent() && hold.GetChangeTimeNs() < appearanceTime.UnixNano() && !index.ownPhotos[photoDigest]) {
 			return hold
 		}
 	}
-	if sketch.Signature == nil || len(index.holds) == 0 {
+	signature := d.state.signatures[key]
+	if signature == nil || len(index.holds) == 0 {
 		return nil
 	}
-	position, _ := index.getCollection().FindOriginal(sketch.Signature, nil, index.allSignatures)
+	position, _ := index.getCollection().FindOriginal(signature, nil, index.allSignatures)
 	if position < 0 {
 		return nil
 	} else if isMoved(index.holds[position]) {
 		return index.holds[position]
 	}
 	// The edit of a released copy still resembles the held sketch.
-	if ownPosition, _ := index.getOwnCollection().FindOriginal(sketch.Signature, nil, index.allSignatures); ownPosition >= 0 {
+	if ownPosition, _ := index.getOwnCollection().FindOriginal(signature, nil, index.allSignatures); ownPosition >= 0 {
 		return nil
 	}
 	return index.holds[position]

@@ -43,7 +43,9 @@ func (a *admission) collectEvidence() *evidence {
 		}
 		if own := a.state.findAssignment(key, a.style.id); isInUse(own) {
 			for _, location := range own.GetLocations() {
-				ownPhotos[string(location.GetPhotoDigest())] = true
+				if hasBeenCompared(own) {
+					ownPhotos[string(location.GetPhotoDigest())] = true
+				}
 			}
 			if signature != nil {
 				e.acceptedSignatures = append(e.acceptedSignatures, *signature)

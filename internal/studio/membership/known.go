@@ -19,10 +19,8 @@ func (d *decider) judgeKnownSketch(style *scannedStyle, sketch *scannedSketch) (
 		return newHold(hold), true
 	}
 	if isInUse(own) {
-		if d.hasNewPixels(own, sketch) {
-			if hold := d.findEditedHold(style, sketch); hold != nil {
-				return newHold(hold), true
-			}
+		if hold := d.findHoldOfNewPixels(style, own, sketch); hold != nil {
+			return newHold(hold), true
 		}
 		if d.wasOverwritten(own, style, sketch) {
 			if origin := d.findNarrowerOrigin(style, sketch.key); origin != nil {
