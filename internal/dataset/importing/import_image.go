@@ -8,6 +8,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"io/fs"
 	"strings"
@@ -176,9 +177,33 @@ var hashBuffers slicepool.Pool[byte]
 
 // HashContent returns Image.digest.
 func HashContent(content *io.SectionReader, part decoding.Part) (uint64, error) {
+	hasher := NewContentHasher()
+	err := hasher.HashNextBytes(content, content.Size())
+	return hasher.GetDigest(part), err
+}
+
+// ContentHasher computes the result of HashContent in several steps.
+type ContentHasher struct {
+	digest hash.Hash
+	// HashedBytes is the offset of the next step.
+	HashedBytes int64
+}
+
+// NewContentHasher returns a hasher at offset 0.
+func NewContentHasher() *ContentHasher { return &ContentHasher{digest: sha256.New()} }
+
+// HashNextBytes reads up to maxBytes of content. After an error, h is unusable.
+func (h *ContentHasher) HashNextBytes(content *io.SectionReader, maxBytes int64) error {
 	const maxBufferBytes = 128 << 10
-	digest, buffer := sha256.New(), hashBuffers.GetSlice(int(min(content.Size()+1, maxBufferBytes)))
+	stepBytes := min(maxBytes, content.Size()-h.HashedBytes)
+	buffer := hashBuffers.GetSlice(int(min(stepBytes+1, maxBufferBytes)))
 	defer hashBuffers.PutSlice(buffer)
-	_, err := io.CopyBuffer(digest, io.NewSectionReader(content, 0, content.Size()), buffer)
-	return binary.LittleEndian.Uint64(digest.Sum(nil)) + uint64(part), err
+	_, err := io.CopyBuffer(h.digest, io.NewSectionReader(content, h.HashedBytes, stepBytes), buffer)
+	h.HashedBytes += stepBytes
+	return err
+}
+
+// GetDigest requires that all of the content is hashed.
+func (h *ContentHasher) GetDigest(part decoding.Part) uint64 {
+	return binary.LittleEndian.Uint64(h.digest.Sum(nil)) + uint64(part)
 }

@@ -85,7 +85,7 @@ func (l *Listing) identifyPairs(ctx context.Context, fingerprints *Fingerprints,
 			for side := range sideCount {
 				keys[sideCount*index+side] = style.buildFingerprintKey(style.pairs[index], side)
 				if mayRead || fingerprints.getFingerprint(keys[sideCount*index+side]).FileDigest != 0 {
-					results[index][side], _ = style.identifyFile(style.pairs[index], side, fingerprints, true)
+					results[index][side], _ = style.identifyFile(style.pairs[index], side, fingerprints, true, nil)
 				} else {
 					results[index][side].failure = &fs.PathError{Op: "read", Path: style.pairs[index][side].path, Err: errNotHashed}
 				}

@@ -12,8 +12,10 @@ import (
 
 // Fingerprints caches what identifies each version of a data set's files. It holds no pixels, and is safe for concurrent use.
 type Fingerprints struct {
-	mutex sync.RWMutex // guards files
+	mutex sync.RWMutex // guards the fields below
 	files map[fingerprintKey]fingerprint
+	// hashers holds the state of each file whose hashing was interrupted. It is not stored.
+	hashers map[fingerprintKey]*importing.ContentHasher
 }
 
 type fingerprintKey struct {
@@ -85,6 +87,26 @@ func (f *Fingerprints) putFingerprint(key fingerprintKey, value fingerprint) {
 	f.files[key] = value
 }
 
+// takeHasher removes and returns the file's interrupted hasher, or returns a new one.
+func (f *Fingerprints) takeHasher(key fingerprintKey) *importing.ContentHasher {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if hasher := f.hashers[key]; hasher != nil {
+		delete(f.hashers, key)
+		return hasher
+	}
+	return importing.NewContentHasher()
+}
+
+func (f *Fingerprints) putHasher(key fingerprintKey, hasher *importing.ContentHasher) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.hashers == nil {
+		f.hashers = map[fingerprintKey]*importing.ContentHasher{}
+	}
+	f.hashers[key] = hasher
+}
+
 // listVanishedFiles returns the ContentDigest of each hashed file that is not in isPresent.
 func (f *Fingerprints) listVanishedFiles(isPresent map[importing.VersionKey]bool) map[fileStamp]uint64 {
 	f.mutex.RLock()
@@ -124,6 +146,7 @@ func (f *Fingerprints) copyDecodings() {
 func (f *Fingerprints) retainKeys(keys []fingerprintKey) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.hashers = nil // Every present file is hashed.
 	if len(keys) == 0 || len(keys) >= len(f.files) { // A data set without files is usually an unmounted share.
 		return
 	}

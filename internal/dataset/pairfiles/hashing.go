@@ -11,11 +11,15 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset/importing"
 )
 
+// hashStepBytes bounds what each core reads after a hashing has run out of time, because a large file on a slow disk takes minutes.
+const hashStepBytes = 1 << 20
+
 // UnhashedPairs holds the pairs of a listing whose digests are not cached.
 type UnhashedPairs struct {
 	fingerprints *Fingerprints
-	// Both lists have one element per style. An urgent pair is required, or may be a moved one from which a deposit has learned.
-	urgent, others [][]unhashedPair
+	// Each list has one element per style. An urgent pair is required, or may be a moved one from which a deposit has learned. A pair
+	// of sameSize may be a touched or copied one, because each of its files is hashed or has the size of one that has vanished.
+	urgent, sameSize, others [][]unhashedPair
 }
 
 type unhashedPair struct {
@@ -29,26 +33,38 @@ type unhashedPair struct {
 func (l *Listing) ListUnhashedPairs(fingerprints *Fingerprints, isRequired func(photoPath string) bool) UnhashedPairs {
 	unhashed := UnhashedPairs{fingerprints: fingerprints}
 	listVanished := sync.OnceValue(func() map[fileStamp]uint64 { return fingerprints.listVanishedFiles(l.ListVersionKeys()) })
+	listVanishedSizes := sync.OnceValue(func() map[int64]bool {
+		sizes := map[int64]bool{}
+		for stamp := range listVanished() {
+			sizes[stamp.sizeBytes] = true
+		}
+		return sizes
+	})
 	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
-		var urgent, others []unhashedPair
+		var urgent, sameSize, others []unhashedPair
 		for _, files := range style.pairs {
 			if style.findEntryID(files, fingerprints) != 0 {
 				continue
 			}
-			pair := unhashedPair{style: style, files: files}
-			for _, file := range files {
+			pair, hasKnownSizes := unhashedPair{style: style, files: files}, true
+			for side, file := range files {
 				pair.rank += listVanished()[file.getStamp()]
+				hasKnownSizes = hasKnownSizes &&
+					(listVanishedSizes()[file.status.sizeBytes] || fingerprints.getFingerprint(style.buildFingerprintKey(files, side)).FileDigest != 0)
 			}
-			if pair.rank != 0 || isRequired(files[photoSide].path) {
+			switch {
+			case pair.rank != 0 || isRequired(files[photoSide].path):
 				urgent = append(urgent, pair)
-			} else {
+			case hasKnownSizes:
+				sameSize = append(sameSize, pair)
+			default:
 				others = append(others, pair)
 			}
 		}
 		if len(urgent) > 0 {
 			unhashed.urgent = append(unhashed.urgent, urgent)
 		}
-		unhashed.others = append(unhashed.others, others)
+		unhashed.sameSize, unhashed.others = append(unhashed.sameSize, sameSize), append(unhashed.others, others)
 	}
 	return unhashed
 }
@@ -56,25 +72,37 @@ func (l *Listing) ListUnhashedPairs(fingerprints *Fingerprints, isRequired func(
 // HasUrgentPair reports whether HashUrgentFiles has any work.
 func (u UnhashedPairs) HasUrgentPair() bool { return len(u.urgent) > 0 }
 
-// HashUrgentFiles caches the urgent pairs' digests, and returns the number of files that it has read for that. It starts no further
-// file once isExpired is true. It begins with each style's lowest content IDs, because training has read those pairs.
+// HashUrgentFiles caches the urgent pairs' digests, and returns the number of files that it has read for that. It reads no further
+// hashStepBytes once isExpired is true. It begins with each style's lowest content IDs, because training has read those pairs.
 func (u UnhashedPairs) HashUrgentFiles(ctx context.Context, isExpired func() bool) (readCount int, err error) {
 	return u.readFiles(ctx, interleaveByRank(u.urgent), true, isExpired)
 }
 
-// HashOtherFiles is HashUrgentFiles for the remaining pairs, whose content IDs need a short read of each file first.
-func (u UnhashedPairs) HashOtherFiles(ctx context.Context, isExpired func() bool) (readCount int, err error) {
-	if readCount, err = u.readFiles(ctx, slices.Concat(u.others...), false, isExpired); err != nil {
+// HashOtherFiles is HashUrgentFiles for the remaining pairs, whose content IDs need a short read of each file first. It calls beforeNewFiles
+// if only pairs remain that cannot have the bytes of a vanished one. ListHashedPairs then shows every deletion and edit.
+func (u UnhashedPairs) HashOtherFiles(ctx context.Context, isExpired func() bool, beforeNewFiles func()) (readCount int, err error) {
+	if readCount, err = u.hashByContentID(ctx, u.sameSize, isExpired); err != nil {
 		return readCount, err
 	}
-	for _, pairs := range u.others {
+	if slices.ContainsFunc(u.others, func(pairs []unhashedPair) bool { return len(pairs) > 0 }) {
+		beforeNewFiles()
+	}
+	otherCount, err := u.hashByContentID(ctx, u.others, isExpired)
+	return readCount + otherCount, err
+}
+
+func (u UnhashedPairs) hashByContentID(ctx context.Context, lists [][]unhashedPair, isExpired func() bool) (readCount int, err error) {
+	if readCount, err = u.readFiles(ctx, slices.Concat(lists...), false, isExpired); err != nil {
+		return readCount, err
+	}
+	for _, pairs := range lists {
 		for index, pair := range pairs {
 			for side := range sideCount {
 				pairs[index].rank += u.fingerprints.getFingerprint(pair.style.buildFingerprintKey(pair.files, side)).ContentDigest
 			}
 		}
 	}
-	completedCount, err := u.readFiles(ctx, interleaveByRank(u.others), true, isExpired)
+	completedCount, err := u.readFiles(ctx, interleaveByRank(lists), true, isExpired)
 	return readCount + completedCount, err
 }
 
@@ -97,7 +125,7 @@ func (u UnhashedPairs) readFiles(ctx context.Context, pairs []unhashedPair, isCo
 	var count atomic.Int64
 	err = runOnAllCores(ctx, len(pairs), func(_ context.Context, index int) error {
 		for side := 0; side < sideCount && !isExpired(); side++ {
-			if _, isRead := pairs[index].style.identifyFile(pairs[index].files, side, u.fingerprints, isComplete); isRead {
+			if _, isRead := pairs[index].style.identifyFile(pairs[index].files, side, u.fingerprints, isComplete, isExpired); isRead {
 				count.Add(1)
 			}
 		}
@@ -137,8 +165,9 @@ func (s *Style) findEntryID(files filePair, fingerprints *Fingerprints) uint64 {
 }
 
 // identifyFile returns the fingerprint of one file with its ContentDigest and, if isComplete is set, its FileDigest. After a read
-// error, which is not cached, the fingerprint has only that failure. isRead is set if the cache has gained a digest.
-func (s *Style) identifyFile(files filePair, side int, fingerprints *Fingerprints, isComplete bool) (_ fingerprint, isRead bool) {
+// error, which is not cached, the fingerprint has only that failure. isRead is set if the cache has gained a digest, or a part of one.
+// isExpired may be nil, and is as in resumeFileDigest.
+func (s *Style) identifyFile(files filePair, side int, fingerprints *Fingerprints, isComplete bool, isExpired func() bool) (_ fingerprint, isRead bool) {
 	file, key := files[side], s.buildFingerprintKey(files, side)
 	result := fingerprints.getFingerprint(key)
 	var err error
@@ -147,7 +176,10 @@ func (s *Style) identifyFile(files filePair, side int, fingerprints *Fingerprint
 		isRead = true
 	}
 	if err == nil && isComplete && result.FileDigest == 0 {
-		result.FileDigest, err = file.computeFileDigest(s.directory)
+		hasher := fingerprints.takeHasher(key)
+		if result.FileDigest, err = file.resumeFileDigest(s.directory, hasher, isExpired); err == nil && result.FileDigest == 0 {
+			fingerprints.putHasher(key, hasher)
+		}
 		isRead = true
 	}
 	if err != nil {
@@ -161,9 +193,22 @@ func (s *Style) identifyFile(files filePair, side int, fingerprints *Fingerprint
 
 // computeFileDigest hashes all of the file's bytes.
 func (f imageFile) computeFileDigest(directory string) (digest uint64, err error) {
-	err = f.readContent(directory, func(content *io.SectionReader) (err error) {
-		digest, err = importing.HashContent(content, f.part)
-		return err
+	return f.resumeFileDigest(directory, importing.NewContentHasher(), nil)
+}
+
+// resumeFileDigest returns 0 if isExpired, which may be nil, is true before the file's last hashStepBytes.
+func (f imageFile) resumeFileDigest(directory string, hasher *importing.ContentHasher, isExpired func() bool) (digest uint64, err error) {
+	err = f.readContent(directory, func(content *io.SectionReader) error {
+		for {
+			if err := hasher.HashNextBytes(content, hashStepBytes); err != nil {
+				return err
+			} else if hasher.HashedBytes == content.Size() {
+				digest = hasher.GetDigest(f.part)
+				return nil
+			} else if isExpired != nil && isExpired() {
+				return nil
+			}
+		}
 	})
 	return digest, err
 }

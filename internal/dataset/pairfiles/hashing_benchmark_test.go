@@ -28,7 +28,7 @@ func BenchmarkHashing(b *testing.B) {
 	identifyPairs := func(b *testing.B, fingerprints *Fingerprints) {
 		listing, err := Scan(b.Context(), directory)
 		require.NoError(b, err)
-		_, err = listing.ListUnhashedPairs(fingerprints, func(string) bool { return false }).HashOtherFiles(b.Context(), func() bool { return false })
+		_, err = listing.ListUnhashedPairs(fingerprints, func(string) bool { return false }).HashOtherFiles(b.Context(), func() bool { return false }, func() {})
 		require.NoError(b, err)
 		_, err = listing.IdentifyPairs(b.Context(), fingerprints, time.Time{})
 		require.NoError(b, err)

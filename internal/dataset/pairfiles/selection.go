@@ -86,7 +86,7 @@ func (s *Style) HashPairs(ctx context.Context, isRetainedID func(entryID uint64)
 // hashRetainedPair returns a pair whose images have only their digests. It reads a file only if its fingerprint lacks that.
 func (s *Style) hashRetainedPair(files filePair) (pair loadedPair) {
 	for side := range files {
-		result, _ := s.identifyFile(files, side, s.selection.fingerprints, true)
+		result, _ := s.identifyFile(files, side, s.selection.fingerprints, true, nil)
 		if result.FileDigest == 0 {
 			pair.failures[side] = result.failure
 		} else {

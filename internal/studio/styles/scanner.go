@@ -39,6 +39,9 @@ type scanner struct {
 	failureTime time.Time
 	// hasUnhashedFiles is set if the latest hashing has run out of time.
 	hasUnhashedFiles bool
+	// hasHashedAllMounts is set if the latest reading has hashed with every file system mounted. Only then can the next one tell a
+	// new file from a returning one before it reads it.
+	hasHashedAllMounts bool
 	// unsavedFileCount digests are not stored. Their hashing began at unsavedTime.
 	unsavedFileCount int
 	unsavedTime      time.Time
@@ -57,6 +60,12 @@ func newScanner(shared *state, directory string) *scanner {
 // computeScanInterval returns the time that follows a scan of this duration.
 func (c *Config) computeScanInterval(duration time.Duration) time.Duration {
 	return min(c.MaxScanInterval, max(minScanInterval, scanIntervalFactor*duration))
+}
+
+// limitUnwatchedInterval shortens interval so that an edit which only a scan can see ends a deposit within MaxScanInterval. That edit may
+// precede the end of one scan by its duration, and the next one may hash for a third of MaxScanInterval, which is maxHashDuration.
+func (c *Config) limitUnwatchedInterval(interval, duration time.Duration) time.Duration {
+	return min(interval, max(minScanInterval, c.MaxScanInterval*2/3-2*duration))
 }
 
 // WaitForNewScan returns once a scan that starts after the call has ended. It delays no upload.
@@ -98,6 +107,9 @@ func (s *scanner) runScanLoop(ctx context.Context) {
 		// One scan that has read new files and stored their styles must not delay the next.
 		duration := time.Since(start)
 		interval := s.config.computeScanInterval(min(duration, previousDuration))
+		if err == nil && snapshot.listing != nil && !snapshot.listing.IsWatched {
+			interval = s.config.limitUnwatchedInterval(interval, min(duration, previousDuration))
+		}
 		if previousDuration = duration; err != nil {
 			interval = min(interval, maxScanFailureDuration)
 		}

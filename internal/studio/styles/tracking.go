@@ -118,7 +118,7 @@ func (s *scanner) scanDirectoryOnce(
 	defer s.trackingMutex.Unlock()
 	listing, found, err := s.listDirectoryLocked(ctx, definitions, watcher)
 	if err != nil {
-		if s.failureTime.IsZero() {
+		if s.hasHashedAllMounts = false; s.failureTime.IsZero() {
 			s.failureTime = time.Now()
 		}
 		if ctx.Err() == nil && time.Since(s.failureTime) >= maxScanFailureDuration {
@@ -127,7 +127,13 @@ func (s *scanner) scanDirectoryOnce(
 		return nil, err
 	}
 	s.failureTime = time.Time{}
-	hasUrgentFiles, err := s.hashFilesLocked(ctx, listing, command)
+	hasUrgentFiles, err := s.hashFilesLocked(ctx, listing, command, func() {
+		if s.hasHashedAllMounts {
+			early := *found
+			early.hashedPairs = listing.ListHashedPairs(s.fingerprints)
+			publish(&early)
+		}
+	})
 	allowsPartial := command.allowsPartialScan && (!hasUrgentFiles || len(command.HeldPaths) == 0)
 	scan, retryTime := &directoryScan{listing: listing, presence: found, isPartial: s.hasUnhashedFiles}, time.Now().Add(-s.config.MaxScanInterval)
 	if err == nil && !scan.isPartial {
@@ -139,6 +145,7 @@ func (s *scanner) scanDirectoryOnce(
 		return nil, err
 	}
 	found.hashedPairs = listing.ListHashedPairs(s.fingerprints)
+	s.hasHashedAllMounts = len(found.unmountedProblems) == 0
 	if publish(found); scan.isPartial && !allowsPartial {
 		return nil, errHashingIncomplete
 	}
@@ -146,8 +153,10 @@ func (s *scanner) scanDirectoryOnce(
 }
 
 // hashFilesLocked sets hasUnhashedFiles, and reports whether urgent files are among those. A command that allows a partial scan leaves
-// the others to the periodic scans once their hashing is known to be long. It requires trackingMutex.
-func (s *scanner) hashFilesLocked(ctx context.Context, listing *pairfiles.Listing, command ownerCommand) (hasUrgentFiles bool, err error) {
+// the others to the periodic scans once their hashing is known to be long. It requires trackingMutex. See HashOtherFiles for beforeNewFiles.
+func (s *scanner) hashFilesLocked(
+	ctx context.Context, listing *pairfiles.Listing, command ownerCommand, beforeNewFiles func(),
+) (hasUrgentFiles bool, err error) {
 	unhashed := listing.ListUnhashedPairs(s.fingerprints, func(photoPath string) bool {
 		_, isHeld := command.HeldPaths[formatPath(photoPath)]
 		return isHeld
@@ -164,7 +173,7 @@ func (s *scanner) hashFilesLocked(ctx context.Context, listing *pairfiles.Listin
 	hasUrgentFiles = readCount > 0 && isExpired()
 	if err == nil && !isUrgentOnly {
 		var otherCount int
-		otherCount, err = unhashed.HashOtherFiles(ctx, isExpired)
+		otherCount, err = unhashed.HashOtherFiles(ctx, isExpired, beforeNewFiles)
 		readCount += otherCount
 		s.hasUnhashedFiles = readCount > 0 && isExpired()
 	}
