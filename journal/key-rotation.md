@@ -43,6 +43,14 @@ No design protects a worker that starts later with its old token. The token pins
 everything that the remaining one had before the removal. So it can act exactly as it would if it had removed the other, including any coordinator that it shows to the
 worker. Such a worker holds no data yet. The same applies to a browser that has accepted a certificate, and to a trainer behind a restarted relay.
 
+## Clients that are set up later
+
+The first version stopped there, and missed that a browser, a token or a standby from after the removal still got the first key, for no reason. They now get the latest
+rotated key, which therefore became ECDSA. A client names the key that it expects, so earlier tokens keep working. The rotated key also depends on the LAN key: a join
+keeps the sealing keys, so a lost machine could otherwise pose to the workers that ran after it.
+
+A standby requires the key that the lease names for its agent. Requiring the rotated key was rejected by reasoning: a standby could then not repair an agent that has lost its keyring.
+
 ## Costs and limits
 
 - A profile grows by 132 bytes per removal (computed), up to 16, and each partner's listing has that chain. A partner that misses 17 removals asks for an approval.

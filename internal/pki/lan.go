@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,9 +34,13 @@ const (
 
 // LANIdentity authenticates an agent within its studio. It is a self-signed certificate that cannot sign others, so a
 // browser that trusts it trusts nothing else, and the consortium's authority has no part in it. Workers pin its key,
-// which never changes.
+// which never changes. SelectLatest gives its successor after the removal of a home.
 type LANIdentity struct {
 	path string
+	// extraHosts are in every certificate.
+	extraHosts []string
+	// rotatedIdentities holds the results of SelectLatest by seed.
+	rotatedIdentities sync.Map
 
 	mutex   sync.Mutex // guards keyPair and the file at path
 	keyPair *tls.Certificate
@@ -43,7 +48,7 @@ type LANIdentity struct {
 
 // OpenLANIdentity reads or creates the LAN identity in home, with a certificate for ListLANHosts and extraHosts.
 func OpenLANIdentity(home string, extraHosts ...string) (*LANIdentity, error) {
-	identity := &LANIdentity{path: filepath.Join(GetIdentityDirectory(home), lanKeyFile)}
+	identity := &LANIdentity{path: filepath.Join(GetIdentityDirectory(home), lanKeyFile), extraHosts: extraHosts}
 	var err error
 	if identity.keyPair, err = readKeyPair(identity.path); errors.Is(err, fs.ErrNotExist) {
 		if identity.keyPair, err = readKeyPair(identity.getCopyPath()); err == nil {
@@ -54,7 +59,7 @@ func OpenLANIdentity(home string, extraHosts ...string) (*LANIdentity, error) {
 	}
 	if err != nil {
 		return nil, err
-	} else if err := identity.updateCertificate(slices.Concat(extraHosts, ListLANHosts())); err != nil {
+	} else if err := identity.updateCertificate(ListLANHosts()); err != nil {
 		return identity, err
 	}
 	identity.updateCopy()
@@ -63,8 +68,10 @@ func OpenLANIdentity(home string, extraHosts ...string) (*LANIdentity, error) {
 
 // RemoveLANIdentity ends the LAN key of home. The copy is first, so that an interruption cannot make the removal look like a loss.
 func RemoveLANIdentity(home string) error {
-	if err := atomicfile.RemoveAll(filepath.Join(GetIdentityDirectory(home), lanKeyCopyFile)); err != nil {
-		return err
+	for _, name := range []string{rotatedKeyFile, lanKeyCopyFile} {
+		if err := atomicfile.RemoveAll(filepath.Join(GetIdentityDirectory(home), name)); err != nil {
+			return err
+		}
 	}
 	return atomicfile.RemoveAll(GetLANKeyPath(home))
 }
@@ -102,7 +109,7 @@ func (l *LANIdentity) updateCertificate(hosts []string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	present := l.keyPair.Leaf
-	hosts = append([]string{"localhost", "127.0.0.1"}, hosts...)
+	hosts = slices.Concat([]string{"localhost", "127.0.0.1"}, l.extraHosts, hosts)
 	if time.Now().After(present.NotBefore) && time.Until(present.NotAfter) > lanLifetime/2 &&
 		!slices.ContainsFunc(hosts, func(host string) bool { return present.VerifyHostname(host) != nil }) {
 		return nil
@@ -211,6 +218,6 @@ func (w WorkerToken) GetClientTLS() (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*keyPair}, InsecureSkipVerify: true,
-		VerifyConnection: verifyPin,
+		VerifyConnection: verifyPin, ServerName: hex.EncodeToString(w.token.authorityHash),
 	}, nil
 }

@@ -49,6 +49,21 @@ func (l *LANIdentity) GetPeerTLS(credentials *Credentials) *tls.Config {
 	}
 }
 
+// HomeKeySuffix ends the TLS server name of a standby that asks for the key of CertifyHomeKey. No host has such a name.
+const HomeKeySuffix = ".home.invalid"
+
+// RequireHomeKey makes config, a result of GetPeerTLS with a server name, accept only the home with keyFingerprint. A removed home has
+// the LAN key too. A rotated key would not do, because the standby must be able to repair the agent's lost seeds.
+func RequireHomeKey(config *tls.Config, keyFingerprint []byte) {
+	config.ServerName += HomeKeySuffix
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if !bytes.Equal(parseIdentity(state.PeerCertificates[0]).KeyFingerprint, keyFingerprint) {
+			return errors.New("the server is not this studio's agent")
+		}
+		return nil
+	}
+}
+
 // GetAuthorityCertificate returns the DER-encoded root certificate.
 func (c *Credentials) GetAuthorityCertificate() []byte { return c.authority.Raw }
 

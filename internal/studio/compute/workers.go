@@ -38,6 +38,9 @@ func (e *Engine) openWorkerPort() (err error) {
 	if err == nil && e.config.WorkerListenAddress != "" {
 		e.workerListener, err = workerport.Listen(e.config.Home, e.config.WorkerListenAddress)
 	}
+	if e.workerListener != nil && e.config.ListRotatedKeySeeds != nil {
+		e.workerListener.ListRotatedKeySeeds = e.config.ListRotatedKeySeeds
+	}
 	return err
 }
 
@@ -47,7 +50,7 @@ func (e *Engine) serveWorkers(ctx context.Context) error {
 		return nil
 	}
 	_, handler := e.NewExecutorHandler()
-	e.workerListener.SelectPeerHandler, e.workerListener.ListRotatedKeySeeds = e.config.SelectPeerHandler, e.config.ListRotatedKeySeeds
+	e.workerListener.SelectPeerHandler = e.config.SelectPeerHandler
 	return e.workerListener.Serve(ctx, e.workers, e.admitTrainers(handler), e.logger)
 }
 
@@ -57,7 +60,10 @@ func (e *Engine) AddWorker(name string) (*apiv1.AddWorkerResponse, error) {
 		return nil, apiv1.NewInvalidRequest("the agent has no worker port; " +
 			"restart it with `sketchmix studio run --worker-listen :7461`")
 	}
-	token := e.workerListener.NewToken(e.config.Studio, e.listStandbyAddresses())
+	token, err := e.workerListener.NewToken(e.config.Studio, e.listStandbyAddresses())
+	if err != nil {
+		return nil, err
+	}
 	return &apiv1.AddWorkerResponse{Token: token.Encode()}, e.workers.AddWorker(name, token)
 }
 

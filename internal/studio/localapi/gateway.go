@@ -50,7 +50,7 @@ type Gateway struct {
 	endpoints
 	tokens *account.ProcessTokens
 	server *http.Server
-	// getKeyDigest returns the SHA-256 of the LAN key, in hexadecimal. A home with a standby has that key, which never changes.
+	// getKeyDigest returns the SHA-256 of the latest LAN key, in hexadecimal. A home's standby has the same.
 	getKeyDigest func() string
 	// startOnce defers the first connection to the first backend, for which a client waits in the kernel's queue.
 	startOnce sync.Once
@@ -76,13 +76,17 @@ type backend struct {
 // NewGateway returns a gateway that listens from the beginning of its first role until Close.
 func NewGateway(config GatewayConfig) *Gateway {
 	g := &Gateway{config: config, tokens: account.NewProcessTokens(config.Home), changed: make(chan struct{})}
-	g.getKeyDigest = sync.OnceValue(func() string {
+	openIdentity := sync.OnceValues(func() (func() *pki.LANIdentity, error) {
 		identity, err := pki.OpenLANIdentity(config.Home)
+		return followRotations(config.Home, identity), err
+	})
+	g.getKeyDigest = func() string {
+		selectIdentity, err := openIdentity()
 		if err != nil {
 			return "unknown" // The worker port reports the error.
 		}
-		return fmt.Sprintf("%x", identity.HashPublicKey())
-	})
+		return fmt.Sprintf("%x", selectIdentity().HashPublicKey())
+	}
 	mux := http.NewServeMux()
 	mux.Handle("GET "+agentclient.ProofPath, agentclient.NewProofHandler(func(keyID string) []byte {
 		g.mutex.Lock()

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 
 	"github.com/sketchmix/sketchmix/internal/common/descriptors"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
 // endpoints are the addresses of the local API. Each serves both the API and the page.
@@ -23,6 +25,8 @@ type endpoints struct {
 	// The fields below are empty without Config.LANListenAddress.
 	lanHost, lanPort string
 	lanIdentity      *pki.LANIdentity
+	// selectLANIdentity returns the one that the listener presents.
+	selectLANIdentity func() *pki.LANIdentity
 }
 
 // GetURL returns the loopback URL of the local API.
@@ -69,7 +73,7 @@ func (e *endpoints) getLANFingerprint() string {
 	if e.lanIdentity == nil {
 		return ""
 	}
-	return e.lanIdentity.GetFingerprint()
+	return e.selectLANIdentity().GetFingerprint()
 }
 
 func (e *endpoints) listenOnLoopback(fixedAddress string) error {
@@ -102,11 +106,31 @@ func (e *endpoints) listenOnLAN(home, address string, logger *slog.Logger) error
 	if err != nil {
 		return err
 	}
+	e.selectLANIdentity = followRotations(home, e.lanIdentity)
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
 	_, e.lanPort, _ = net.SplitHostPort(listener.Addr().String())
-	e.listeners = append(e.listeners, tls.NewListener(descriptors.LimitLANListener(listener, logger), e.lanIdentity.GetBrowserTLS()))
+	config := e.lanIdentity.GetBrowserTLS()
+	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		return e.selectLANIdentity().GetBrowserTLS().GetCertificate(hello)
+	}
+	e.listeners = append(e.listeners, tls.NewListener(descriptors.LimitLANListener(listener, logger), config))
 	return nil
+}
+
+// followRotations returns a function that selects the successor of original which no removed home has. It reads the keyring at each call,
+// because the gateway outlasts the roles, and keeps its previous result while that file is lost or damaged.
+func followRotations(home string, original *pki.LANIdentity) func() *pki.LANIdentity {
+	var latest atomic.Pointer[pki.LANIdentity]
+	latest.Store(original)
+	return func() *pki.LANIdentity {
+		if seeds, err := sealing.ReadWorkerPortSeeds(home); err == nil && len(seeds) > 0 {
+			if rotated, err := original.SelectLatest(seeds); err == nil {
+				latest.Store(rotated)
+			}
+		}
+		return latest.Load()
+	}
 }

@@ -48,8 +48,16 @@ func (k *Keyring) SelectHeadKey(featureLevel uint32) ([]byte, []*apiv1.HeadKeyEn
 }
 
 // ListWorkerPortSeeds returns one secret for each rotation, oldest first. The home of a rotation has none from that one on.
-func (k *Keyring) ListWorkerPortSeeds() (seeds [][]byte) {
-	for _, done := range k.state.Load().file.Rotations {
+func (k *Keyring) ListWorkerPortSeeds() [][]byte { return k.state.Load().file.listWorkerPortSeeds() }
+
+// ReadWorkerPortSeeds is ListWorkerPortSeeds for the stored keyring of home, in any role.
+func ReadWorkerPortSeeds(home string) ([][]byte, error) {
+	file, err := readKeyringFile(home)
+	return file.listWorkerPortSeeds(), err
+}
+
+func (f keyringFile) listWorkerPortSeeds() (seeds [][]byte) {
+	for _, done := range f.Rotations {
 		seeds = append(seeds, deriveBytes(done.Secret, []byte("worker port")))
 	}
 	return seeds

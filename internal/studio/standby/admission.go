@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -54,6 +55,10 @@ func (h *Home) AddStandby(ctx context.Context, name, issuerKeyID string) (string
 		return "", apiv1.NewInvalidRequest("the agent has no worker port; restart it with `sketchmix studio run --worker-listen :7461`")
 	}
 	identity, err := pki.OpenLANIdentity(h.config.Home)
+	seeds, seedErr := sealing.ReadWorkerPortSeeds(h.config.Home)
+	if err = cmp.Or(err, seedErr); err == nil {
+		identity, err = identity.SelectLatest(seeds)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -125,7 +130,8 @@ func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) htt
 			defer cancel()
 			peerCtx := h.getPeerContext()
 			defer context.AfterFunc(peerCtx, cancel)()
-			if !isPeer() || state.ServerName != formatDirectoryID(h.directoryID) { // The removal may have preceded getPeerContext.
+			// The removal may have preceded getPeerContext.
+			if !isPeer() || strings.TrimSuffix(state.ServerName, pki.HomeKeySuffix) != formatDirectoryID(h.directoryID) {
 				http.Error(writer, "the caller is not the standby of this directory", http.StatusServiceUnavailable)
 				return
 			}

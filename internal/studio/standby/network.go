@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
 const peerConnectTimeout = 3 * time.Second
@@ -42,6 +43,10 @@ func (h *Home) Connect(ctx context.Context, holder *apiv1.StudioHome) (_ *http.C
 	}
 	config := identity.GetPeerTLS(h.config.Credentials)
 	config.ServerName = formatDirectoryID(holder.GetDirectoryId())
+	// An agent of 2f407166 cannot prove its own key, and has no rotations. The agent repairs an unreadable keyring.
+	if seeds, _ := sealing.ReadWorkerPortSeeds(h.config.Home); len(seeds) > 0 {
+		pki.RequireHomeKey(config, holder.GetKeyFingerprint())
+	}
 	return connectToPeer(ctx, config, holder.GetWorkerAddresses())
 }
 

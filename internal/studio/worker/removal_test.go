@@ -38,7 +38,8 @@ func TestRunningWorkerRefusesARemovedHome(t *testing.T) {
 		listeners[index].ListRotatedKeySeeds = func() [][]byte { return seeds[:seedCounts[index].Load()] }
 		servers.Go(func() { _ = listeners[index].Serve(ctx, registry, http.NotFoundHandler(), logger) })
 	}
-	token := listeners[0].NewToken("studio", nil)
+	token, err := listeners[0].NewToken("studio", nil)
+	require.NoError(t, err)
 	require.NoError(t, registry.AddWorker("render", token))
 	dialer, err := newAgentDialer(Config{Token: token})
 	require.NoError(t, err)

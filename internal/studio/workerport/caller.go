@@ -17,7 +17,7 @@ const TrainerHeader = "Sketchmix-Trainer"
 const StandbyHeader = "Sketchmix-Standby"
 
 // RotatedKeyHeader is in each response to a worker once the studio has removed a home. It has the number of removals, a space, and the
-// pki.FormatRotatedKeyPin of the key that the worker must require from then on.
+// pki.LANIdentity.FormatPin of the key that the worker must require from then on.
 const RotatedKeyHeader = "Sketchmix-Rotated-Key"
 
 // WithoutWorker returns a context like that of a request through another listener.

@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,11 +26,13 @@ type HandlerSelector func(*tls.ConnectionState) http.Handler
 type Listener struct {
 	// SelectPeerHandler, if it is set before Serve, admits the studio's standby.
 	SelectPeerHandler HandlerSelector
-	// ListRotatedKeySeeds, if it is set before Serve, returns one seed for each removed home, oldest first.
+	// ListRotatedKeySeeds, which may be replaced before Serve and NewToken, returns one seed for each removed home, oldest first.
 	ListRotatedKeySeeds func() [][]byte
 
 	listener net.Listener
 	identity *pki.LANIdentity
+	// getHomeCertificate returns the result of pki.CertifyHomeKey.
+	getHomeCertificate func() (*tls.Certificate, error)
 	// host is as the owner gave it.
 	host string
 }
@@ -44,7 +48,10 @@ func Listen(home, address string) (*Listener, error) {
 		return nil, fmt.Errorf("--worker-listen is %q, expected a free address such as :7461: %w", address, err)
 	}
 	host, _, _ := net.SplitHostPort(address) // Listen has parsed it.
-	return &Listener{listener: listener, identity: identity, host: host}, nil
+	return &Listener{
+		listener: listener, identity: identity, host: host, ListRotatedKeySeeds: func() [][]byte { return nil },
+		getHomeCertificate: sync.OnceValues(func() (*tls.Certificate, error) { return pki.CertifyHomeKey(home) }),
+	}, nil
 }
 
 // Close releases the port.
@@ -53,8 +60,13 @@ func (l *Listener) Close() { _ = l.listener.Close() }
 func (l *Listener) getPort() string { return strconv.Itoa(l.listener.Addr().(*net.TCPAddr).Port) }
 
 // NewToken returns a token that holds every address under which workers may reach the listener, and then standbyAddresses.
-func (l *Listener) NewToken(studio string, standbyAddresses []string) pki.WorkerToken {
-	return l.identity.NewWorkerToken(studio, append(l.ListAddresses(), standbyAddresses...))
+// It pins a key that no removed home has.
+func (l *Listener) NewToken(studio string, standbyAddresses []string) (pki.WorkerToken, error) {
+	latest, err := l.identity.SelectLatest(l.ListRotatedKeySeeds())
+	if err != nil {
+		return pki.WorkerToken{}, err
+	}
+	return latest.NewWorkerToken(studio, append(l.ListAddresses(), standbyAddresses...)), nil
 }
 
 // ListAddresses returns every HOST:PORT under which other machines may reach the listener.
@@ -95,12 +107,14 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 		go answerDiscovery(discovery)
 	}
 	tlsConfig := l.identity.GetWorkerTLS()
-	if l.ListRotatedKeySeeds != nil {
-		pki.AddRotatedKeys(tlsConfig, l.ListRotatedKeySeeds)
-		handler = l.announceRotatedKey(handler)
+	tlsConfig.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		if strings.HasSuffix(hello.ServerName, pki.HomeKeySuffix) {
+			return l.getHomeCertificate()
+		}
+		return l.identity.SelectCertificate(hello.ServerName, l.ListRotatedKeySeeds())
 	}
 	server := &http.Server{
-		Handler: l.routeCallers(requireWorker(registry, handler)), TLSConfig: tlsConfig,
+		Handler: l.routeCallers(requireWorker(registry, l.announceRotatedKey(handler))), TLSConfig: tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		// One connection carries all calls of a worker, at most 2 for each of its 1,024 slots.
 		HTTP2:    &http.HTTP2Config{SendPingTimeout: 30 * time.Second, MaxConcurrentStreams: 4096},
@@ -121,8 +135,12 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 
 func (l *Listener) announceRotatedKey(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if seeds := l.ListRotatedKeySeeds(); len(seeds) > 0 {
-			writer.Header().Set(RotatedKeyHeader, fmt.Sprint(len(seeds), " ", pki.FormatRotatedKeyPin(seeds[len(seeds)-1])))
+		seeds := l.ListRotatedKeySeeds()
+		if latest, err := l.identity.SelectLatest(seeds); err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+			return
+		} else if len(seeds) > 0 {
+			writer.Header().Set(RotatedKeyHeader, fmt.Sprint(len(seeds), " ", latest.FormatPin()))
 		}
 		next.ServeHTTP(writer, request)
 	})
