@@ -56,6 +56,25 @@ func TestClientsFromAfterARemovalRefuseTheRemovedHome(t *testing.T) {
 	removedAddresses := desk.serveWorkerPort()
 	require.NoError(t, dialWithToken(earlierToken, earlierToken.GetAddresses()))
 
+	removedIdentity, err := pki.OpenLANIdentity(desk.config.Home)
+	require.NoError(t, err)
+	readPageFingerprint := func() string {
+		status := callAgent(laptop.testStudio, laptop.api.GetStatus, &apiv1.GetAgentStatusRequest{})
+		dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true}}
+		connection, err := dialer.DialContext(t.Context(), "tcp", strings.TrimPrefix(status.GetPageUrls()[0], "https://"))
+		require.NoError(t, err)
+		defer connection.Close()
+		leaf := connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
+		assert.NotEqual(t, removedIdentity.HashPublicKey(), pki.HashPublicKey(leaf.RawSubjectPublicKeyInfo))
+		require.Equal(t, fmt.Sprintf("% X", sha256.Sum256(leaf.Raw)), status.GetPageCertificateFingerprint())
+		return status.GetPageCertificateFingerprint()
+	}
+	fingerprint := readPageFingerprint()
+	laptop.stopAgent()
+	laptop.startRoles()
+	laptop.waitUntilReady()
+	require.Equal(t, fingerprint, readPageFingerprint(), "a restart keeps the certificate")
+
 	standbyText := laptop.addStandby()
 	standbyToken, err := pki.ParseStandbyToken(standbyText)
 	require.NoError(t, err)
@@ -73,24 +92,4 @@ func TestClientsFromAfterARemovalRefuseTheRemovedHome(t *testing.T) {
 	assert.ErrorContains(t, err, "not this studio's agent")
 	successor.startRoles()
 	laptop.waitForStandby()
-
-	removedIdentity, err := pki.OpenLANIdentity(desk.config.Home)
-	require.NoError(t, err)
-	readPageFingerprint := func() string {
-		status := callAgent(laptop.testStudio, laptop.api.GetStatus, &apiv1.GetAgentStatusRequest{})
-		dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true}}
-		connection, err := dialer.DialContext(t.Context(), "tcp", strings.TrimPrefix(status.GetPageUrls()[0], "https://"))
-		require.NoError(t, err)
-		defer connection.Close()
-		leaf := connection.(*tls.Conn).ConnectionState().PeerCertificates[0]
-		assert.NotEqual(t, removedIdentity.HashPublicKey(), pki.HashPublicKey(leaf.RawSubjectPublicKeyInfo))
-		require.Equal(t, fmt.Sprintf("% X", sha256.Sum256(leaf.Raw)), status.GetPageCertificateFingerprint())
-		return status.GetPageCertificateFingerprint()
-	}
-	fingerprint := readPageFingerprint()
-	successor.stopAgent()
-	laptop.stopAgent()
-	laptop.startRoles()
-	laptop.waitUntilReady()
-	require.Equal(t, fingerprint, readPageFingerprint(), "a restart keeps the certificate")
 }

@@ -146,7 +146,7 @@ func (f *Fingerprints) copyDecodings() {
 func (f *Fingerprints) retainKeys(keys []fingerprintKey) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.hashers = nil // Every present file is hashed.
+	f.hashers = nil                                  // Every present file is hashed.
 	if len(keys) == 0 || len(keys) >= len(f.files) { // A data set without files is usually an unmounted share.
 		return
 	}

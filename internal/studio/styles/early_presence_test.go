@@ -17,7 +17,9 @@ func TestNewFilesDelayNoDeletionAndEndNoUnchangedDeposit(t *testing.T) {
 		isInvalid   bool
 	}{
 		"deleted": {func(f *fixture) { require.NoError(f.t, os.Remove(filepath.Join(f.directory, "photos/000000.png"))) }, true},
-		"edited":  {func(f *fixture) { require.NoError(f.t, f.overwriteSketch(filepath.Join(f.directory, "sketches/000001.png"))) }, true},
+		"edited": {func(f *fixture) {
+			require.NoError(f.t, f.overwriteSketch(filepath.Join(f.directory, "sketches/000001.png")))
+		}, true},
 		"touched": {func(f *fixture) {
 			require.NoError(f.t, os.Chtimes(filepath.Join(f.directory, "photos/000000.png"), time.Time{}, time.Unix(1, 0)))
 		}, false},
