@@ -18,9 +18,13 @@ type grantableDeposit struct {
 	budgetBytes uint32
 }
 
-// findGrantable returns the record of a deposit that an upload for spec would repeat, apart from its random values.
+// findGrantable returns the record of a deposit that an upload for spec would repeat, apart from its random values. A refresh gets only
+// one of the present revision, because in.bases may precede the update for which it has waited, and only an upload reads the base again.
 func (in inputs) findGrantable(standing slot, spec *apiv1.MixSpec) (_ record, exists bool) {
 	held, exists := in.grantables[standing]
+	if exists && spec.GetRequest().GetIsRefresh() && held.Sources[0].GetRevision() != in.styles.GetRevision(standing.Style) {
+		return record{}, false
+	}
 	return held.record, exists && held.budgetBytes == spec.GetRequest().GetBudgetBytes() && held.RotationCount == in.rotationCount &&
 		held.ReplacedPinCount == in.policy.ReplacedPinCount && slices.EqualFunc(held.Sources, in.bases[standing].sources, isEqualSource)
 }

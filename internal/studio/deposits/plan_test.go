@@ -138,7 +138,9 @@ func (f *planFixture) describePlan() (steps []string) {
 		if next.usesGroupKey {
 			steps = append(steps, fmt.Sprintf("group key %q", next.groupKey))
 		}
-		if next.deposit == nil {
+		if next.grants != nil {
+			steps = append(steps, fmt.Sprintf("grant revision %d to mix %d", next.grants[0].Sources[0].GetRevision(), next.slot.Mix))
+		} else if next.deposit == nil {
 			steps = append(steps, fmt.Sprintf("upload revision %d for mix %d", next.content.Sources[0].GetRevision(), next.slot.Mix))
 		} else {
 			steps = append(steps, fmt.Sprintf("keys %v for mix %d", next.content.Recipients, next.slot.Mix))
@@ -251,6 +253,31 @@ func TestPlan(t *testing.T) {
 			f := newPlanFixture()
 			test.change(f)
 			require.Equal(t, test.expected, f.describePlan())
+		})
+	}
+}
+
+// The bases of a plan can precede the end of the update for which a refresh has waited. An upload then finds that its base is replaced.
+func TestRefreshIsGrantedNoDepositOfAnEarlierRevision(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isRefresh, hasAddedPairs bool
+		expected                 string
+	}{
+		"refresh without a change": {true, false, "grant revision 1 to mix 7"},
+		"mix during an update":     {false, true, "grant revision 1 to mix 7"},
+		"refresh after an update":  {true, true, "upload revision 1 for mix 7"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newPlanFixture()
+			f.listed, f.decisions = nil, append(f.decisions, &policypb.Record{OfflineUse: &policypb.OfflineUseDecision{}})
+			request := f.addNeed("a")
+			request.IsRefresh, f.grantables = test.isRefresh, map[slot]grantableDeposit{standing: {f.records[standing], request.GetBudgetBytes()}}
+			if test.hasAddedPairs {
+				f.addPairs(false)
+			}
+			require.Equal(t, []string{test.expected}, f.describePlan())
 		})
 	}
 }
