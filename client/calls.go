@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -39,7 +40,7 @@ func callWithEpoch[Request any](
 	if err := client.prepareCommand(ctx, request); err != nil {
 		return err
 	}
-	return client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
+	sendAttempt := func(ctx context.Context, conn *connection) error {
 		attempt, epoch := connect.NewRequest(request), client.epoch.Load()
 		attempt.Header().Set(apiv1.EpochHeader, fmt.Sprintf("%x,%x", client.token, epoch))
 		err := send(ctx, conn, attempt)
@@ -51,6 +52,12 @@ func callWithEpoch[Request any](
 			client.epoch.CompareAndSwap(epoch, epoch+1)
 		}
 		return err
+	}
+	if !isRestrictionRequest(request) {
+		return client.callWithFailover(ctx, sendAttempt)
+	}
+	return client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
+		return client.sendWithBypass(ctx, conn, proto.Size(any(request).(proto.Message)), sendAttempt)
 	})
 }
 

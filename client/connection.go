@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -55,6 +56,7 @@ type connection struct {
 	// primary is the session's connection if this is a download connection.
 	primary   atomic.Pointer[connection]
 	downloads downloadRoute
+	bypass    bypassRoute
 	// preferredAddresses passes SessionResponse.preferred_address to waitForMove.
 	preferredAddresses chan string
 	// instanceHeader is nil without Config.Instances.
@@ -73,7 +75,7 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 	}
 	conn := &connection{
 		address: address, startTime: time.Now(), instanceHeader: c.instanceHeader, isInstanceTentative: c.config.IsInstanceTentative,
-		preferredAddresses: make(chan string, 1),
+		preferredAddresses: make(chan string, 1), bypass: bypassRoute{dialSlot: semaphore.NewWeighted(1)},
 	}
 	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
 	socket = &countedSocket{Conn: socket, counts: &c.byteCounts}
@@ -88,6 +90,16 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 		return nil, err
 	}
 	return conn, nil
+}
+
+// openSecondConnection opens another connection to the node of conn, which fails with conn.
+func (c *Client) openSecondConnection(ctx context.Context, conn *connection, pingInterval time.Duration) (*connection, error) {
+	second, err := c.openConnection(ctx, conn.address, pingInterval)
+	if err == nil {
+		stop := context.AfterFunc(conn.ctx, func() { second.fail(context.Cause(conn.ctx)) })
+		context.AfterFunc(second.ctx, func() { stop() })
+	}
+	return second, err
 }
 
 // AbortConnection discards the bytes that wait in the connection's buffers, so that no part of an upload whose context has ended

@@ -70,7 +70,10 @@ func (c *Client) UseDeposit(ctx context.Context, request *apiv1.GetDepositReques
 // acceptDeposit records a delivery, and verifies its digest.
 func (c *Client) acceptDeposit(request *apiv1.GetDepositRequest, response *apiv1.GetDepositResponse, requestTime time.Time) error {
 	digest := request.GetHeldDigest()
-	if len(digest) == 0 || len(response.GetDelta()) > 0 {
+	if required := request.GetRequiredDigest(); len(required) > 0 && len(response.GetDelta()) == 0 &&
+		!bytes.Equal(required, response.GetDeposit().GetDigest()) {
+		digest = response.GetDeposit().GetDigest() // The node has recorded the delivery of a replacement, and omitted its contents.
+	} else if len(digest) == 0 || len(response.GetDelta()) > 0 {
 		digest = model.Digest(slices.Concat(response.GetDelta(), response.GetSealedHead()))
 	}
 	if observer, isObserver := c.config.Observer.(DepositObserver); isObserver {

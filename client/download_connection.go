@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -54,11 +53,9 @@ func (c *Client) prepareLargeDownloads(conn *connection, response *apiv1.GetVers
 	}
 	route.isDialing = true
 	c.goroutines.Go(func() {
-		second, err := c.openConnection(conn.ctx, conn.address, downloadPingInterval)
+		second, err := c.openSecondConnection(conn.ctx, conn, downloadPingInterval)
 		if err == nil {
 			second.primary.Store(conn)
-			stop := context.AfterFunc(conn.ctx, func() { second.fail(context.Cause(conn.ctx)) })
-			context.AfterFunc(second.ctx, func() { stop() })
 		}
 		route.mutex.Lock()
 		route.connection = second

@@ -645,8 +645,10 @@ type GetDepositRequest struct {
 	// The caller sends CompleteMixRequest.replacement_count. Otherwise, from feature level 5, it may reuse only a generator that the deposits
 	// of this mix alone have shaped.
 	CanDiscardGenerator bool `protobuf:"varint,5,opt,name=can_discard_generator,json=canDiscardGenerator,proto3" json:"can_discard_generator,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If it is set and the member's deposit has another digest, as after a replacement, the response has no delta, sealed_head and wrapped_key.
+	RequiredDigest []byte `protobuf:"bytes,6,opt,name=required_digest,json=requiredDigest,proto3" json:"required_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetDepositRequest) Reset() {
@@ -712,6 +714,13 @@ func (x *GetDepositRequest) GetCanDiscardGenerator() bool {
 		return x.CanDiscardGenerator
 	}
 	return false
+}
+
+func (x *GetDepositRequest) GetRequiredDigest() []byte {
+	if x != nil {
+		return x.RequiredDigest
+	}
+	return nil
 }
 
 type GetDepositResponse struct {
@@ -936,7 +945,7 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1ab\n" +
 	"\x13KeySuccessionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.sketchmix.v1.HeadKeySuccessionR\x05value:\x028\x01\"\xbc\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.sketchmix.v1.HeadKeySuccessionR\x05value:\x028\x01\"\xe5\x01\n" +
 	"\x11GetDepositRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12!\n" +
 	"\fmember_index\x18\x02 \x01(\rR\vmemberIndex\x12\x1f\n" +
@@ -944,7 +953,8 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"heldDigest\x12\x1d\n" +
 	"\n" +
 	"origin_mix\x18\x04 \x01(\x04R\toriginMix\x122\n" +
-	"\x15can_discard_generator\x18\x05 \x01(\bR\x13canDiscardGenerator\"\xc0\x01\n" +
+	"\x15can_discard_generator\x18\x05 \x01(\bR\x13canDiscardGenerator\x12'\n" +
+	"\x0frequired_digest\x18\x06 \x01(\fR\x0erequiredDigest\"\xc0\x01\n" +
 	"\x12GetDepositResponse\x12/\n" +
 	"\adeposit\x18\x01 \x01(\v2\x15.sketchmix.v1.DepositR\adeposit\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\fR\x05delta\x12\x1f\n" +

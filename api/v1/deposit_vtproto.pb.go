@@ -151,6 +151,11 @@ func (m *GetDepositRequest) CloneVT() *GetDepositRequest {
 		copy(tmpBytes, rhs)
 		r.HeldDigest = tmpBytes
 	}
+	if rhs := m.RequiredDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RequiredDigest = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -510,6 +515,13 @@ func (m *GetDepositRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RequiredDigest) > 0 {
+		i -= len(m.RequiredDigest)
+		copy(dAtA[i:], m.RequiredDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequiredDigest)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.CanDiscardGenerator {
 		i--
 		if m.CanDiscardGenerator {
@@ -693,6 +705,10 @@ func (m *GetDepositRequest) SizeVT() (n int) {
 	}
 	if m.CanDiscardGenerator {
 		n += 2
+	}
+	l = len(m.RequiredDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1669,6 +1685,40 @@ func (m *GetDepositRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CanDiscardGenerator = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequiredDigest = append(m.RequiredDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.RequiredDigest == nil {
+				m.RequiredDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2666,6 +2716,37 @@ func (m *GetDepositRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CanDiscardGenerator = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequiredDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

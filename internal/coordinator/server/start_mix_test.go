@@ -78,6 +78,13 @@ func TestStartMixChecksTheCatalogueAndDeliversTheDeposits(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{0, 1, 1}, reported.GetUsage().GetDeliveryCounts())
 
+	for required, expectedHead := range map[string]string{string(digests[1]): "head", "replaced": ""} {
+		response, err := studios[0].UseDeposit(ctx, &apiv1.GetDepositRequest{Mix: created.GetSpec().GetNumber(), MemberIndex: 1, RequiredDigest: []byte(required)})
+		require.NoError(t, err)
+		require.Equal(t, digests[1], response.GetDeposit().GetDigest())
+		require.Equal(t, expectedHead, string(response.GetSealedHead()))
+	}
+
 	request.MembersWithoutDownload = []uint32{1, 2}
 	_, indexes, _ = startMix()
 	require.Equal(t, []int{2}, indexes, "an answer with a download is omitted")

@@ -297,7 +297,8 @@ func (m *Machine) GetDeposit(store kv.Reader, viewer string, request *apiv1.GetD
 	}
 	owner, digest := mix.studios[request.MemberIndex], response.Deposit.Digest
 	origin, err := m.findAllowedOrigin(store, mix, request)
-	if response.AllowsReuse = origin != nil; err != nil || bytes.Equal(digest, request.HeldDigest) {
+	isUnexpected := len(request.RequiredDigest) > 0 && !bytes.Equal(digest, request.RequiredDigest)
+	if response.AllowsReuse = origin != nil; err != nil || isUnexpected || bytes.Equal(digest, request.HeldDigest) {
 		response.WrappedKey = nil
 		return response, err
 	}

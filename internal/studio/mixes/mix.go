@@ -2,6 +2,7 @@ package mixes
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/partners"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -262,6 +264,9 @@ func (m *liveMix) startWork(ctx context.Context, work func() error) {
 			err := work()
 			if err == nil || clock.Sleep(ctx, delay) != nil {
 				return
+			}
+			if errors.Is(err, partners.ErrDepositChanging) && delay < maxWorkRetryDelay { // The event is late, as on a congested link.
+				continue
 			}
 			m.runner.logger.Warn("the work for a mix failed and is repeated", "mix", m.spec.GetNumber(), "error", err)
 			_ = m.runner.runLocked(ctx, func() error {

@@ -63,8 +63,8 @@ type flight struct {
 	digest []byte
 	// sources is empty unless the flight was read from a file.
 	sources []*apiv1.PairSource
-	// download, once set, has only the deposit and its head key.
-	download atomic.Pointer[storepb.KeptStyle]
+	// isReplaced is set if a deposit of the mix's version has been replaced, so that the coordinator refuses it as an origin.
+	isReplaced bool
 	// done is closed once result is set. That is nil if the training has stopped.
 	done   chan struct{}
 	result *storepb.KeptStyle
@@ -131,17 +131,6 @@ func (c *cache) acquireSource(key styleKey, own *flight, prefersNewest bool, isU
 	}
 	c.flights[key] = append(c.flights[key], own)
 	return kept, own
-}
-
-// listDownloads returns the style's file and the downloads of its running flights. Each may be nil.
-func (c *cache) listDownloads(key styleKey) []*storepb.KeptStyle {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	downloads := []*storepb.KeptStyle{c.readFile(key.fileName)}
-	for _, running := range c.flights[key] {
-		downloads = append(downloads, running.download.Load())
-	}
-	return downloads
 }
 
 // peekSources returns the file of a style, and its oldest running flight for ownStyle, of any revision. Each may be nil.

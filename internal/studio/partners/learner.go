@@ -66,6 +66,7 @@ type Learner struct {
 	config     Config
 	cache      *cache
 	prefetches prefetchTable
+	downloads  downloadTable
 	// downloadSlots admits the calls that download a deposit.
 	downloadSlots *semaphore.Weighted
 	// sweepTrigger wakes Run.
@@ -115,6 +116,9 @@ type Style struct {
 	Sources []*apiv1.PairSource
 	CPUTime time.Duration
 }
+
+// ErrDepositChanging means that the mix waits for a member's deposit, or has a later one than the task's status shows. An event follows.
+var ErrDepositChanging = errors.New("a deposit of the mix is being replaced")
 
 // UnusableError reports a member whose deposit has ended, or cannot be opened or decoded. A later attempt has the same result.
 type UnusableError struct {
@@ -178,13 +182,14 @@ type partnerRun struct {
 	isDelivered bool
 	download    *apiv1.GetDepositResponse
 	isShared    func() bool
-	// own is nil in a recovery.
-	own *flight
 	// prefetch may be nil.
 	prefetch *Prefetch
 }
 
 func (r *partnerRun) getSpec() *apiv1.MixSpec { return r.task.Mix.GetSpec() }
+
+// isRecovery reports whether the run may use nothing of another mix.
+func (r *partnerRun) isRecovery() bool { return r.task.Kind == scheduler.KindRecovery }
 
 func (r *partnerRun) newUnusableError(cause error) error {
 	return UnusableError{r.getSpec().GetRequest().GetCohort()[r.memberIndex].GetStudio(), cause}
@@ -195,17 +200,18 @@ func (r *partnerRun) learnStyle(ctx context.Context) (*Style, error) {
 	if r.digest = r.task.findDigest(r.memberIndex); len(r.digest) == 0 {
 		return nil, r.newUnusableError(errors.New("the version's receipt lacks it"))
 	}
-	if r.task.Kind == scheduler.KindRecovery {
+	if r.isRecovery() {
 		style, _, err := r.trainStyle(ctx, nil)
 		return style, err
 	}
 	key, own := newStyleKey(r.task.Mix, r.memberIndex), newFlight(r.getSpec(), r.digest)
-	r.isShared, r.own = own.isShared.Load, own
+	r.isShared, own.isReplaced = own.isShared.Load, r.task.Mix.GetStatus().CountReplacedDeposits() > 0
 	var refusedOrigins []uint64
 	for {
 		kept, source := r.cache.acquireSource(key, own, len(refusedOrigins) > 0, func(candidate *flight) bool {
 			isIntact, isKnown := r.config.AreSourcesIntact(candidate.sources)
-			return (isIntact || !isKnown) && len(refusedOrigins) < maxRefusedOriginCount && !slices.Contains(refusedOrigins, candidate.originMix)
+			isRefused := slices.Contains(refusedOrigins, candidate.originMix) || candidate.isReplaced && candidate.originMix != own.originMix
+			return (isIntact || !isKnown) && len(refusedOrigins) < maxRefusedOriginCount && !isRefused
 		})
 		r.takeDownload(kept)
 		if source == own {
@@ -249,16 +255,6 @@ func (r *partnerRun) takeDownload(kept *storepb.KeptStyle) {
 	}
 }
 
-// takeConcurrentDownload reports whether another mix has downloaded the deposit since acquireSource. A recovery uses nothing of another mix.
-func (r *partnerRun) takeConcurrentDownload() bool {
-	if r.own != nil {
-		for _, kept := range r.cache.listDownloads(newStyleKey(r.task.Mix, r.memberIndex)) {
-			r.takeDownload(kept)
-		}
-	}
-	return r.download != nil
-}
-
 // requestDelivery records the use of the deposit, and reports whether the generator of source may be reused. If source is nil, it
 // downloads the deposit unless the run has it.
 func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAllowed bool, err error) {
@@ -268,13 +264,13 @@ func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAll
 	switch {
 	case apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_DEPOSIT_ENDED:
 		return false, r.newUnusableError(err)
+	case apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE:
+		return false, fmt.Errorf("%w: %w", ErrDepositChanging, err)
 	case err != nil:
 		return false, err
 	case !bytes.Equal(response.GetDeposit().GetDigest(), r.digest):
-		return false, fmt.Errorf("the deposit of member %d has digest %x, expected %x",
-			r.memberIndex, response.GetDeposit().GetDigest(), r.digest)
-	case len(request.GetHeldDigest()) == 0:
-		r.download = response
+		return false, fmt.Errorf("%w: that of member %d has digest %x, expected %x",
+			ErrDepositChanging, r.memberIndex, response.GetDeposit().GetDigest(), r.digest)
 	}
 	r.isDelivered = true
 	return response.GetAllowsReuse() || request.GetOriginMix() == request.GetMix(), nil
@@ -282,7 +278,7 @@ func (r *partnerRun) requestDelivery(ctx context.Context, source *flight) (isAll
 
 // fetchDelivery returns the prefetched answer if that is to the same question, and otherwise calls the coordinator.
 func (r *partnerRun) fetchDelivery(ctx context.Context, source *flight) (*apiv1.GetDepositRequest, *apiv1.GetDepositResponse, error) {
-	request := &apiv1.GetDepositRequest{Mix: r.getSpec().GetNumber(), MemberIndex: uint32(r.memberIndex)}
+	request := &apiv1.GetDepositRequest{Mix: r.getSpec().GetNumber(), MemberIndex: uint32(r.memberIndex), RequiredDigest: r.digest}
 	if source != nil {
 		request.OriginMix, request.CanDiscardGenerator = source.originMix, true
 	}
@@ -292,6 +288,7 @@ func (r *partnerRun) fetchDelivery(ctx context.Context, source *flight) (*apiv1.
 		prefetched = nil
 	} else if len(prefetched.GetDelta()) > 0 {
 		r.download, isHeld = prefetched, true
+		r.shareDownload(prefetched)
 	}
 	if isHeld {
 		request.HeldDigest = r.digest
@@ -299,25 +296,17 @@ func (r *partnerRun) fetchDelivery(ctx context.Context, source *flight) (*apiv1.
 	if prefetched != nil && isHeld && (source == nil || source.originMix == originMix) {
 		return request, prefetched, nil
 	}
+	fetch := r.config.Coordinator.UseDeposit
 	if !isHeld {
-		if err := r.downloadSlots.Acquire(ctx, 1); err != nil {
-			return request, nil, err
-		}
-		defer r.downloadSlots.Release(1)
-		if r.takeConcurrentDownload() {
-			request.HeldDigest = r.digest
-		}
+		fetch = r.fetchDeposit
 	}
-	response, err := r.config.Coordinator.UseDeposit(ctx, request)
-	if r.own != nil && len(response.GetDelta()) > 0 {
-		r.own.download.Store(&storepb.KeptStyle{Download: response, HeadKey: r.getSpec().GetRequest().GetHeadKey()})
-	}
+	response, err := fetch(ctx, request)
 	return request, response, err
 }
 
 // openDeposit returns the member's trunk and head.
 func (r *partnerRun) openDeposit(ctx context.Context) (trunk []float32, head model.Head, err error) {
-	if !r.isDelivered || r.download == nil {
+	for !r.isDelivered || r.download == nil {
 		if _, err := r.requestDelivery(ctx, nil); err != nil {
 			return nil, head, err
 		}

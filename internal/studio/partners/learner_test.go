@@ -107,7 +107,8 @@ func (f *fixture) UseDeposit(_ context.Context, request *apiv1.GetDepositRequest
 	if f.servedDigest != nil {
 		response.Deposit.Digest = f.servedDigest
 	}
-	if !bytes.Equal(request.GetHeldDigest(), response.GetDeposit().GetDigest()) {
+	isUnexpected := len(request.GetRequiredDigest()) > 0 && !bytes.Equal(request.GetRequiredDigest(), response.GetDeposit().GetDigest())
+	if !isUnexpected && !bytes.Equal(request.GetHeldDigest(), response.GetDeposit().GetDigest()) {
 		response.Delta, response.SealedHead, response.WrappedKey = f.delta, f.head, task.Mix.GetSpec().GetRequest().GetHeadKey()
 		f.downloadCount++
 	}
