@@ -19,6 +19,8 @@ func newOverloadRefusal(format string, arguments ...any) *apiv1.Refusal {
 type memoryPool struct {
 	name                         string
 	studioLimitBytes, limitBytes int
+	// guaranteedBytes of each studio are exempt from limitBytes.
+	guaranteedBytes int
 
 	mutex       sync.Mutex // guards the fields below
 	usedBytes   int
@@ -36,6 +38,7 @@ func (p *memoryPool) reserveBytes(owner *studio, sizeBytes int) *apiv1.Refusal {
 	case studioBytes >= p.studioLimitBytes:
 		return newOverloadRefusal("studio %q has %d bytes of %s in progress, and the limit is %d",
 			owner.id, studioBytes, p.name, p.studioLimitBytes)
+	case studioBytes+sizeBytes < p.guaranteedBytes:
 	// The last quarter is for studios that hold nothing, so that several busy studios cannot exclude them.
 	case p.usedBytes >= p.limitBytes, studioBytes > 0 && p.usedBytes >= p.limitBytes/4*3:
 		return newOverloadRefusal("the node has %d bytes of %s in progress, and the limit is %d", p.usedBytes, p.name, p.limitBytes)

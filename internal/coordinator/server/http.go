@@ -65,6 +65,9 @@ func (s *Server) Register(mux *http.ServeMux) {
 			_ = errorWriter.Write(writer, request, s.encodeError(ctx, err))
 			return
 		}
+		if admitted.memory == nil { // A bidirectional call has its own limits.
+			writer = timeoutWriter{writer}
+		}
 		handler.ServeHTTP(writer, request)
 		if admitted.onFinish != nil {
 			admitted.onFinish()
@@ -137,7 +140,7 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	}
 	admitted := &call{
 		studio: studio, instance: instance, keyFingerprint: identity.KeyFingerprint, epoch: epoch, connection: secured.connection,
-		cancel: cancel, hasProtocol3: hasProtocol3,
+		cancel: cancel, hasProtocol3: hasProtocol3, isReserved: isReservedProcedure(request.URL.Path), sharedSlots: s.sharedCallSlots,
 	}
 	if err := studio.addCall(admitted); err != nil {
 		return nil, err

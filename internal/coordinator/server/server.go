@@ -29,6 +29,8 @@ const (
 	defaultBodyTimeout = 8 * time.Second
 	// maxProposedBodyBytes bounds the large deltas inside the replica, which holds several copies of each.
 	maxProposedBodyBytes = 16 << 20
+	// guaranteedDownloadBytes hold any deposit, so that no studio's mix of deposits depends on the others' downloads.
+	guaranteedDownloadBytes = 512 << 10
 )
 
 // Node is the part of replica.Node that the server uses.
@@ -79,6 +81,8 @@ type Server struct {
 	downloadReadSlots *semaphore.Weighted
 	// sharedMessageBytes is the memory of all studios' messages beyond guaranteedMessageBytes each.
 	sharedMessageBytes *semaphore.Weighted
+	// sharedCallSlots admits all studios' calls beyond guaranteedCallCount each.
+	sharedCallSlots *semaphore.Weighted
 
 	// lastApplied is when a proposal of this node was last applied, in nanoseconds since startTime; 0 before the first.
 	lastApplied atomic.Int64
@@ -112,7 +116,9 @@ func New(config Config) *Server {
 		downloadReadSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDownloadReadCount))),
 
 		sharedMessageBytes: semaphore.NewWeighted(maxSharedMessageBytes),
+		sharedCallSlots:    semaphore.NewWeighted(maxSharedCallCount),
 	}
+	server.downloadPool.guaranteedBytes = guaranteedDownloadBytes
 	server.metrics = newMetrics(config.Registerer, server)
 	return server
 }

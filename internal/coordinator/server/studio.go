@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -29,6 +30,22 @@ const (
 	closeDelay = time.Second
 )
 
+// Each studio can have guaranteedCallCount calls, and reservedCallCount more of isReservedProcedure, whatever the others do. Any further call
+// takes one of the node's maxSharedCallCount. An open call holds about 37 KB.
+const guaranteedCallCount, reservedCallCount, maxSharedCallCount = 32, 16, 8192
+
+// isReservedProcedure reports whether path is that of a session, or of a call on which a restriction can depend.
+func isReservedProcedure(path string) bool {
+	switch path {
+	case apiv1connect.CoordinatorServiceOpenSessionProcedure, apiv1connect.CoordinatorServiceGetCommitPointProcedure,
+		apiv1connect.CoordinatorServiceCommitDecisionsProcedure, apiv1connect.CoordinatorServiceGetSharingProcedure,
+		apiv1connect.CoordinatorServiceSetSharingProcedure, apiv1connect.CoordinatorServiceDropMembersProcedure,
+		apiv1connect.CoordinatorServiceLeaveProcedure:
+		return true
+	}
+	return false
+}
+
 // call is one authenticated request in progress.
 type call struct {
 	studio     *studio
@@ -42,6 +59,9 @@ type call struct {
 	epoch *statepb.ClientEpoch
 	// hasProtocol3 is false for an agent that keeps no decision log.
 	hasProtocol3 bool
+	// isReserved is the result of isReservedProcedure, and sharedSlots is Server.sharedCallSlots.
+	isReserved  bool
+	sharedSlots *semaphore.Weighted
 	// reader is set for a bidirectional call with rpc.StreamContentType.
 	reader *rpc.MessageReader
 	// memory is set for every bidirectional call.
@@ -93,6 +113,8 @@ type studio struct {
 	instance        uint64
 	connections     map[*connection]struct{}
 	calls           map[*call]struct{}
+	// sharedCallCount is the number of Server.sharedCallSlots that the studio holds.
+	sharedCallCount int
 	subscribers     []*outbox // copied on write
 	offerWatches    []*offerWatch
 	// receivingUploads maps each resumable upload to a channel that is closed once it has stopped receiving.
@@ -173,6 +195,14 @@ func (s *studio) addCall(added *call) error {
 	if len(s.calls) >= maxCallCount {
 		return newOverloadRefusal("studio %q has %d calls in progress on this node, the limit", s.id, maxCallCount)
 	}
+	if ownCount := len(s.calls) - s.sharedCallCount; ownCount >= guaranteedCallCount &&
+		(!added.isReserved || ownCount >= guaranteedCallCount+reservedCallCount) {
+		if !added.sharedSlots.TryAcquire(1) {
+			return newOverloadRefusal("studio %q has %d calls in progress on this node, and the %d that all studios share are in use",
+				s.id, len(s.calls), maxSharedCallCount)
+		}
+		s.sharedCallCount++
+	}
 	s.calls[added] = struct{}{}
 	return nil
 }
@@ -187,6 +217,11 @@ func (s *studio) removeCall(removed *call) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.calls, removed)
+	// A reserved call frees its reserve first, so that a studio with many other calls keeps it.
+	if isInReserve := removed.isReserved && len(s.calls)-s.sharedCallCount >= guaranteedCallCount; s.sharedCallCount > 0 && !isInReserve {
+		s.sharedCallCount--
+		removed.sharedSlots.Release(1)
+	}
 }
 
 func (s *studio) cancelCalls(cause error) {
