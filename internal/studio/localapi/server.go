@@ -95,6 +95,7 @@ type Server struct {
 	calls       callRegistry
 	gateway     *Gateway
 	catalog     partnerCache
+	requests    requestTable
 	generators  *lru.Cache[generatorKey, *drawing.Generator]
 	photos      *lru.Cache[drawing.PhotoKey, *drawing.Photo]
 	groups      *lru.Cache[uint64, []styleGroup]

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/span"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -50,10 +52,17 @@ func (s *Server) createMix(
 	ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64,
 ) (*localMixResponse, error) {
 	start := time.Now()
-	mix, err := s.createMixWithoutCatalog(ctx, request, repeatedMix)
-	if mix == nil && err == nil {
-		mix, err = s.createMixWithCatalog(ctx, request, repeatedMix)
+	if request.GetId() == "" {
+		request = proto.CloneOf(request)
+		request.Id = agentclient.GenerateMixID()
 	}
+	mix, err := s.submitOnce(ctx, request.GetId(), func() (*apiv1.Mix, error) {
+		mix, err := s.createMixWithoutCatalog(ctx, request, repeatedMix)
+		if mix == nil && err == nil {
+			return s.createMixWithCatalog(ctx, request, repeatedMix)
+		}
+		return mix, err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +91,7 @@ func (s *Server) createMixWithoutCatalog(ctx context.Context, request *apiv1.Cre
 	return callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
 		mix, err := s.mixes.CreateMix(ctx, complete)
 		if declined, isDeclined := errors.AsType[*client.CatalogError](err); isDeclined {
+			s.requests.markUnsettled(request.GetId()) // The client may have repeated the call.
 			s.storePage(fetch, &apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios}, declined.Catalog)
 		} else if !isMethodRefused(err) {
 			return mix, err

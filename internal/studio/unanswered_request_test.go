@@ -1,0 +1,78 @@
+package studio
+
+import (
+	"context"
+	"net"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
+)
+
+// gatedListener holds the writes of its connections while gate is locked.
+type gatedListener struct {
+	net.Listener
+	gate *sync.RWMutex
+}
+
+type gatedConn struct {
+	net.Conn
+	gate *sync.RWMutex
+}
+
+func (l gatedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return gatedConn{conn, l.gate}, err
+}
+
+func (c gatedConn) Write(data []byte) (int, error) {
+	c.gate.RLock()
+	defer c.gate.RUnlock()
+	return c.Conn.Write(data)
+}
+
+func TestRepetitionOfAnUnansweredRequestReturnsItsMix(t *testing.T) {
+	_, studios := enrollLearningStudios(t, 2)
+	requester, downlink := studios[0], new(sync.RWMutex)
+	proxy := httptest.NewUnstartedServer(new(countingProxy))
+	proxy.Listener = gatedListener{proxy.Listener, downlink}
+	proxy.Start()
+	t.Cleanup(proxy.Close)
+	requester.config.ProxyURL = proxy.URL
+	startAndDeposit(studios...)
+	requester.setSharing(&apiv1.Sharing{})
+	request := newCreateRequest("m", "b")
+	request.Name = "coats"
+
+	downlink.Lock()
+	openDownlink := sync.OnceFunc(downlink.Unlock)
+	defer openDownlink()
+	ctx, cancel := context.WithCancel(requester.ctx)
+	var caller sync.WaitGroup
+	caller.Go(func() {
+		_, err := requester.api.CreateMix(ctx, connect.NewRequest(request))
+		assert.Error(t, err)
+	})
+	var listed []*apiv1.Mix
+	coordinatortest.WaitUntil(t, "the coordinator has the mix", func() bool {
+		listed, _ = studios[1].agent.client.ListMixes(requester.ctx, 0)
+		return len(listed) > 0
+	})
+	cancel()
+	caller.Wait()
+
+	// The agent now refuses that request as a new one. The delay only lets the repetition precede the mix's event.
+	require.NoError(t, requester.agent.decisions.Restrict(&policypb.Record{Author: "owner", ForbidsPrivateRequests: new(true)}))
+	time.AfterFunc(300*time.Millisecond, openDownlink)
+	repeated := callAgent(requester.testStudio, requester.api.CreateMix, request)
+	require.Equal(t, listed[0].GetSpec().GetNumber(), repeated.GetMix().GetSpec().GetNumber())
+	require.Equal(t, "coats", repeated.GetName())
+}
