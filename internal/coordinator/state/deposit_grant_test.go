@@ -87,8 +87,8 @@ func TestGrantLastsWhileItsMixWaits(t *testing.T) {
 
 func TestRestrictionEndsTheGrantsOfWaitingMixes(t *testing.T) {
 	for name, request := range map[string]*commitRequest{
-		"deleted pair": {WithdrawnStyles: []string{""}},
-		"first list":   {Sharing: &apiv1.Sharing{Studios: []string{"a", "c"}}},
+		"deleted pair":                {WithdrawnStyles: []string{""}},
+		"first list and deleted pair": {Sharing: &apiv1.Sharing{Studios: []string{"a", "c"}}, WithdrawnStyles: []string{""}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, _, deposit := newGrantFixture(t)
@@ -101,4 +101,41 @@ func TestRestrictionEndsTheGrantsOfWaitingMixes(t *testing.T) {
 			f.requireRefused(f.newGrant(deposit, waiting), depositEnded)
 		})
 	}
+}
+
+func TestFirstListEndsAGrantOnlyForUnlistedStudios(t *testing.T) {
+	f, _, deposit := newGrantFixture(t)
+	f.commitDecisions("c", &commitRequest{WithdrawnStyles: []string{""}})
+	waiting := f.createDepositMix("a", "b", "c")
+	f.requireApplied(f.newGrant(deposit, waiting))
+	f.requireApplied(newDepositKeys(deposit, "d"))
+	countKeys := func() int {
+		response := new(apiv1.ListDepositsResponse)
+		require.NoError(t, f.machine.ListDeposits(f.store, "b", response))
+		require.Len(t, response.KeySets, 1, "its owner must be able to end it")
+		return int(response.KeySets[0].KeyCount)
+	}
+	require.Equal(t, 2, countKeys())
+	f.commitDecisions("b", &commitRequest{Sharing: &apiv1.Sharing{Studios: []string{"a", "c"}}})
+	require.Equal(t, 1, countKeys())
+	f.storeDeposit("c", 4)
+	f.requireApplied(newDelivery("a", waiting, 1))
+	require.Equal(t, apiv1.MixState_MIX_STATE_COMPLETE, f.requireApplied(f.newCheckedComplete(waiting, 0)).Mix.Status.State)
+}
+
+func TestGrantOutlastsItsLifetimeWithoutSweepsAndThenExpires(t *testing.T) {
+	f, first, deposit := newGrantFixture(t)
+	f.commitDecisions("c", &commitRequest{WithdrawnStyles: []string{""}})
+	waiting := f.createDepositMix("a", "b", "c")
+	f.requireApplied(newCancel("a", first))
+	f.requireApplied(f.newGrant(deposit, waiting))
+	f.skipTime(5 * time.Hour)
+	require.Equal(t, 1, f.countListedDeposits("b"))
+	f.requireApplied(newCancel("a", waiting))
+	f.skipTime(time.Hour)
+	later := f.createDepositMix("a", "b", "c")
+	f.requireApplied(f.newGrant(deposit, later))
+	f.requireApplied(newCancel("a", later))
+	f.skipTime(2*time.Hour + time.Minute)
+	f.requireRefused(f.newGrant(deposit, f.createDepositMix("a", "b")), depositEnded)
 }

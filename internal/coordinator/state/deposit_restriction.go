@@ -51,6 +51,12 @@ func (c consentChange) listRemovedStudios(style string) []string {
 	})
 }
 
+// replacesAllByList reports whether the style's only restriction is that it was shared with all, and now has a list with some names.
+func (c consentChange) replacesAllByList(style string) bool {
+	before, after := c.before.FindStyle(style), c.after.FindStyle(style)
+	return !c.restrictsEveryMix(style) && before.GetIsSharedWithAll() && !after.GetIsSharedWithAll() && after.IsShared()
+}
+
 func listSourceStyles(deposit *apiv1.Deposit) []string {
 	return append([]string{deposit.Header.Style}, deposit.Header.ParentStyles...)
 }
@@ -67,12 +73,14 @@ func memoizeByStyle[Value any](compute func(style string) Value) func(style stri
 
 // deleteRestrictedDeposits ends the deposits of each style whose consent is narrower in any respect than in previous, and
 // those whose training has started from such a style. From feature level 5, a shorter list spares the unfinished mixes that it still allows,
-// and removing names from a style's list ends that style's deposits only for those studios.
+// and removing names from a style's list ends that style's deposits only for those studios. So does a first list for a granted deposit.
 func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sharing, withdrawnStyles []string) {
 	change := consentChange{previous, owner.Studio.Sharing, withdrawnStyles}
 	restrictsStyle, restrictsEveryMix := memoizeByStyle(change.restrictsStyle), memoizeByStyle(change.restrictsEveryMix)
 	deposits, isEnded, hasNarrowed := t.listDeposits(owner), map[string]bool{}, false
 	var findUsers func(*depositRecord) []*mixEntry
+	var isGranted map[string]bool
+	replacesAllByList := memoizeByStyle(change.replacesAllByList)
 	listRemovedStudios, remainingKeyCount := memoizeByStyle(change.listRemovedStudios), maxRemovedKeyCount
 	for _, stored := range deposits {
 		styles := listSourceStyles(stored.Deposit)
@@ -90,7 +98,11 @@ func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sh
 			continue
 		}
 		if findUsers == nil {
-			findUsers = owner.indexDepositUsers()
+			findUsers, isGranted = owner.indexDepositUsers(), owner.listAwaitedGrants()
+		}
+		if t.HasLevel5() && isGranted[string(stored.Deposit.Digest)] && !stored.IsNarrowed && replacesAllByList(styles[0]) &&
+			!slices.ContainsFunc(styles[1:], restrictsStyle) && t.deleteUnlistedKeys(owner, stored.Deposit, &remainingKeyCount) {
+			continue
 		}
 		if !t.HasLevel5() || slices.ContainsFunc(styles, restrictsEveryMix) || !owner.allowsUsersToFinish(stored.Deposit, findUsers(stored)) {
 			isEnded[string(stored.Deposit.Digest)] = true
@@ -105,6 +117,29 @@ func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sh
 	if len(isEnded) > 0 {
 		t.deleteDeposits(owner, func(stored *depositRecord) bool { return isEnded[string(stored.Deposit.Digest)] })
 	}
+}
+
+// deleteUnlistedKeys ends a deposit without a group key for the studios that its style's list lacks. It subtracts the deposit's keys from
+// remainingKeyCount, and returns false and deletes none if they exceed that.
+func (t *transaction) deleteUnlistedKeys(owner *studio, deposit *apiv1.Deposit, remainingKeyCount *int) bool {
+	var unlistedKeys [][]byte
+	sharing := owner.Studio.Sharing.FindStyle(deposit.Header.Style)
+	for _, prefix := range []key{owner.getKeySetPrefix(deposit), owner.getRetainedKeyPrefix(deposit)} {
+		keys := t.readKeys(prefix, prefix.getUpperBound(), *remainingKeyCount+1)
+		if *remainingKeyCount -= len(keys); *remainingKeyCount < 0 {
+			*remainingKeyCount = 0
+			return false
+		}
+		for _, stored := range keys {
+			if requester := string(stored[len(prefix) : len(stored)-1]); !sharing.IsSharedWith(requester) { // addName appends a terminator.
+				unlistedKeys = append(unlistedKeys, stored)
+			}
+		}
+	}
+	for _, unlisted := range unlistedKeys {
+		t.batch.Delete(unlisted)
+	}
+	return true
 }
 
 // allowsUsersToFinish reports whether the studio stays a partner in one of users, and shares the deposit's parent styles with the cohort of

@@ -162,7 +162,7 @@ func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64
 	styles := append([]string{header.GetStyle()}, header.GetParentStyles()...)
 	for _, commit := range m.index.commits[deposit.studio] {
 		isWithdrawn := func(style string) bool {
-			if style == header.GetStyle() && header.GetGroupKeyId() == 0 && m.isListedAtUse(commit, style, use) {
+			if style == header.GetStyle() && header.GetGroupKeyId() == 0 && m.isListedAtUse(commit, header, use) {
 				return withdrawsEveryMix(commit, style)
 			}
 			return withdrawsStyle(commit, style, sparedCohort)
@@ -178,9 +178,11 @@ func (m *mixChecker) checkWithdrawals(deposit *upload, use *event, afterNs int64
 	}
 }
 
-// isListedAtUse reports whether commit replaces one list of the style by another, and it or a later commit before use has the whole cohort.
-func (m *mixChecker) isListedAtUse(commit *event, style string, use *event) bool {
-	return !commit.PreviousSharing.FindStyle(style).GetIsSharedWithAll() && commit.Sharing.FindStyle(style).IsShared() &&
+// isListedAtUse reports whether commit replaces one list of the deposit's style by another, and it or a later commit before use has the whole
+// cohort. For a deposit that is not standing, a first list counts too.
+func (m *mixChecker) isListedAtUse(commit *event, header *apiv1.DepositHeader, use *event) bool {
+	style := header.GetStyle()
+	return (header.GetMix() != 0 || !commit.PreviousSharing.FindStyle(style).GetIsSharedWithAll()) && commit.Sharing.FindStyle(style).IsShared() &&
 		slices.ContainsFunc(m.index.commits[commit.Studio], func(other *event) bool {
 			return !m.isBefore(other, commit.Source, commit.RequestTimeNs) && !m.isBefore(use, other.Source, other.RequestTimeNs) &&
 				other.Sharing.FindStyle(style).FindForbiddenStudio(commit.Studio, m.getCohort()) == ""
