@@ -114,6 +114,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Further measurements of quality, leakage and size](further-quality-measurements.md)
 - [Where the peak's time goes with deposits](peak-with-deposits.md)
 - [The round trips of a request](round-trips.md)
+- [The requester's link during a burst of mixes](requester-link.md)
 - [Where the time goes at full size, and the limits](where-the-time-goes.md)
 - [The hard cases on separate machines](hard-cases-on-separate-machines.md)
 - [A demo that draws real photos](demo-on-real-photos.md)

@@ -40,7 +40,7 @@ One node with two cores, 16 pixels, and a client that paces its handshakes. Besi
 | The node's downloads | | 70 studios with such streams are refused by the node's limit. It peaks at 1,274 MiB, and the other studio takes up to 1.0 and 1.1 s. |
 | 4,096 deposits | Stored in 41 s, listed in 0.04 s, and ended by one restriction in 0.06 s | The 4,097th is refused. The last 1,024 take 2.7 times as long as the first. |
 
-No limit counts the calls of all studios together. Extrapolated, over 100 faulty studios with 500 open streams each would take a node past 2 GiB. The rates of downloads, sessions and uploads were not tried.
+No limit counted the calls of all studios together ([now one does](bugs/unread-streams-have-no-common-limit.md)). Extrapolated, over 100 faulty studios with 500 open streams each would take a node past 2 GiB. The rates of downloads, sessions and uploads were not tried.
 
 The other loads used real agents. Each mix had to keep its number and its name, and to complete. `verify` accepted each history that these loads recorded.
 
