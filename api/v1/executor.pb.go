@@ -35,8 +35,10 @@ type AcquireTaskRequest struct {
 	IsDrawOnly bool `protobuf:"varint,6,opt,name=is_draw_only,json=isDrawOnly,proto3" json:"is_draw_only,omitempty"`
 	// From a worker: this slot also takes one-time trainings, each of which needs about 0.5 GB.
 	TakesPretraining bool `protobuf:"varint,7,opt,name=takes_pretraining,json=takesPretraining,proto3" json:"takes_pretraining,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From a worker: the version of its code for imports and training. The agent refuses any but its own.
+	TaskVersion   uint32 `protobuf:"varint,8,opt,name=task_version,json=taskVersion,proto3" json:"task_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireTaskRequest) Reset() {
@@ -116,6 +118,13 @@ func (x *AcquireTaskRequest) GetTakesPretraining() bool {
 		return x.TakesPretraining
 	}
 	return false
+}
+
+func (x *AcquireTaskRequest) GetTaskVersion() uint32 {
+	if x != nil {
+		return x.TaskVersion
+	}
+	return 0
 }
 
 type AcquireTaskResponse struct {
@@ -1626,7 +1635,7 @@ var File_api_v1_executor_proto protoreflect.FileDescriptor
 
 const file_api_v1_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/executor.proto\x12\fsketchmix.v1\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xfa\x02\n" +
+	"\x15api/v1/executor.proto\x12\fsketchmix.v1\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\x9d\x03\n" +
 	"\x12AcquireTaskRequest\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x1d\n" +
 	"\n" +
@@ -1636,7 +1645,8 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\rchannel_count\x18\x05 \x01(\rR\fchannelCount\x12 \n" +
 	"\fis_draw_only\x18\x06 \x01(\bR\n" +
 	"isDrawOnly\x12+\n" +
-	"\x11takes_pretraining\x18\a \x01(\bR\x10takesPretraining\x1a?\n" +
+	"\x11takes_pretraining\x18\a \x01(\bR\x10takesPretraining\x12!\n" +
+	"\ftask_version\x18\b \x01(\rR\vtaskVersion\x1a?\n" +
 	"\x11ModelDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc8\x01\n" +

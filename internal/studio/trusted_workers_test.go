@@ -26,6 +26,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -193,7 +194,7 @@ func TestInputGoesOnlyToTheAllowedHolderOfItsLease(t *testing.T) {
 	holder, allowed, denied := studio.addWorker("holder"), studio.addWorker("allowed"), studio.addWorker("denied")
 	holder.setPermission(true)
 	allowed.setPermission(true)
-	client, request := holder.newClient(), &apiv1.AcquireTaskRequest{ModelDigests: map[string][]byte{}}
+	client, request := holder.newClient(), &apiv1.AcquireTaskRequest{ModelDigests: map[string][]byte{}, TaskVersion: executor.TaskVersion}
 	layout, err := studio.agent.compute.FindLayout(testModelName)
 	require.NoError(t, err)
 	request.ModelDigests[testModelName] = layout.GetDigest()

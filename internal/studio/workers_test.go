@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
@@ -24,6 +25,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/worker"
 )
 
@@ -228,6 +230,21 @@ func TestWorkerFollowsTheDataSet(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the worker has the base of the new revision", func() bool {
 		return *desk.base.Load() == fmt.Sprint(dataset.MinPairCount+1)
 	})
+}
+
+func TestWorkerWithTheSameModelsAndAnotherTaskVersionIsRefused(t *testing.T) {
+	studio := startStudiosWithWorkerPort(t, nil)
+	client := studio.addWorker("desk").newClient()
+	layout, err := studio.agent.compute.FindLayout(testModelName)
+	require.NoError(t, err)
+	for _, version := range []uint32{0, executor.TaskVersion, executor.TaskVersion + 1} {
+		request := &apiv1.AcquireTaskRequest{ModelDigests: map[string][]byte{testModelName: layout.GetDigest()}, TaskVersion: version}
+		if _, err := client.AcquireTask(studio.ctx, connect.NewRequest(request)); version == executor.TaskVersion {
+			require.NoError(t, err)
+		} else {
+			require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL, rpc.DecodeRefusal(err).GetCode(), "task version %d", version)
+		}
+	}
 }
 
 func TestWorkerOfAnotherReleaseIsRefused(t *testing.T) {

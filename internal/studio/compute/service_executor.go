@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -95,7 +96,7 @@ func (s executorService) AcquireTask(
 
 func formatDataVersion(revision uint64) string { return strconv.FormatUint(revision, 10) }
 
-// acquireWorkerTask gives a task only to a worker that has the agent's models and has dropped its outdated bases.
+// acquireWorkerTask gives a task only to a worker that has the agent's models and task version, and has dropped its outdated bases.
 func (s executorService) acquireWorkerTask(
 	ctx context.Context, request *apiv1.AcquireTaskRequest,
 ) (*apiv1.AcquireTaskResponse, error) {
@@ -104,6 +105,11 @@ func (s executorService) acquireWorkerTask(
 			return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
 				"the worker lacks the agent's model %q; install the agent's release of sketchmix on this workstation", name)
 		}
+	}
+	if request.GetTaskVersion() != executor.TaskVersion {
+		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
+			"the worker has task version %d, expected %d; install the agent's release of sketchmix on this workstation",
+			request.GetTaskVersion(), executor.TaskVersion)
 	}
 	if s.config.IsCutOff != nil && s.config.IsCutOff() {
 		return nil, newCutOffError()

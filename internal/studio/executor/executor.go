@@ -11,6 +11,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model/training"
 )
 
+// TaskVersion must increase in each release that changes the result of an import or a training. The agent stores a worker's results as
+// its own, so it refuses a worker with another version. 2f407166 has 0.
+const TaskVersion = 1
+
 // Work is a computation that calls training.Yield between its steps.
 type Work func(ctx context.Context) error
 

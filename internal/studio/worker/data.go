@@ -12,6 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/model/training"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
 )
 
 // maxCachedBytes bounds the bases beside the latest one: those of two more styles at 256 pixels. A download takes 0.3 s at 1 Gbit/s.
@@ -60,7 +61,7 @@ func newTrainerCache(
 func (c *trainerCache) buildRequest() *apiv1.AcquireTaskRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &apiv1.AcquireTaskRequest{ModelDigests: c.digests, DataVersion: c.dataVersion}
+	return &apiv1.AcquireTaskRequest{ModelDigests: c.digests, DataVersion: c.dataVersion, TaskVersion: executor.TaskVersion}
 }
 
 // replaceBases drops the trainers that response does not list, and starts the download of the first listed one. The slot polls
