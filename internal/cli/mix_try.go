@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
 
@@ -89,7 +90,7 @@ func requestTrial(call agentCall, ownStyle *string) (*apiv1.LocalMix, error) {
 	}
 	partner.Style, _ = apiv1.MatchName(names, partner.GetStyle())
 	request := &apiv1.CreateLocalMixRequest{
-		Name: fmt.Sprintf("Trial of %.39s", apiv1.FormatLabel(partner)), Style: &own.Style, ChecksPartnerStyles: true,
+		Id: agentclient.GenerateMixID(), Name: fmt.Sprintf("Trial of %.39s", apiv1.FormatLabel(partner)), Style: &own.Style, ChecksPartnerStyles: true,
 		Weights: listTrialWeights(own, partner, min(maxTrialWeight, termsByName[partner.GetStyle()].GetMaxShare())),
 	}
 	response, err := call.agent.CreateMix(call.ctx, connect.NewRequest(request))

@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"context"
 	"image/png"
 	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
@@ -39,4 +43,32 @@ func TestTrialDrawsTheLargestAllowedShare(t *testing.T) {
 	coordinatortest.WaitUntil(t, "both trials are credited", func() bool {
 		return regexp.MustCompile(`studio-b +studio-a +2 +1\.30 +0`).MatchString(owner.requireSuccess("studio", "credits", "--since", "7d"))
 	})
+}
+
+// trialRecorder keeps the request of a trial.
+type trialRecorder struct {
+	apiv1connect.AgentServiceClient
+	request *apiv1.CreateLocalMixRequest
+}
+
+func (*trialRecorder) GetStatus(context.Context, *connect.Request[apiv1.GetAgentStatusRequest]) (*connect.Response[apiv1.AgentStatus], error) {
+	return connect.NewResponse(&apiv1.AgentStatus{Studio: "studio-a"}), nil
+}
+
+func (*trialRecorder) ListPartners(context.Context, *connect.Request[apiv1.ListPartnersRequest]) (*connect.Response[apiv1.ListPartnersResponse], error) {
+	return connect.NewResponse(&apiv1.ListPartnersResponse{}), nil
+}
+
+func (r *trialRecorder) CreateMix(_ context.Context, request *connect.Request[apiv1.CreateLocalMixRequest]) (*connect.Response[apiv1.LocalMix], error) {
+	r.request = request.Msg
+	return connect.NewResponse(&apiv1.LocalMix{}), nil
+}
+
+// The client repeats a request for a mix after a takeover only if it has an ID.
+func TestTrialRequestHasAnID(t *testing.T) {
+	t.Parallel()
+	agent := &trialRecorder{}
+	_, err := requestTrial(agentCall{ctx: t.Context(), agent: agent, arguments: []string{"studio-b"}}, nil)
+	require.NoError(t, err)
+	require.NotEmpty(t, agent.request.GetId())
 }

@@ -126,10 +126,7 @@ type Client struct {
 }
 
 // HasStandby reports whether the client knows of a further home of the studio, which may have no address.
-func (c *Client) HasStandby() bool {
-	known := knownHomes{header: c.transport.getKnownHeader()}
-	return c.transport.hasFurtherEndpoint() || known.header != "" && len(known.listURLs()) == 0
-}
+func (c *Client) HasStandby() bool { return c.transport.hasStandby() }
 
 // IsStandbyKnown reports whether an earlier client of the target has learned of a standby.
 func (t Target) IsStandbyKnown() bool { return len(t.readKnownHomes().listURLs()) > 0 }

@@ -123,10 +123,11 @@ func (f *failoverTransport) listEndpoints() []endpoint {
 
 func (f *failoverTransport) hasFurtherEndpoint() bool { return len(f.listEndpoints()) > 1 }
 
-func (f *failoverTransport) getKnownHeader() string {
+// hasStandby is also true if no home has a LAN address. The only endpoint may then be a standby, which can become the agent.
+func (f *failoverTransport) hasStandby() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.known.header
+	return len(f.endpoints) > 1 || f.known.header != "" && len(f.known.listURLs()) == 0
 }
 
 // recordAnswer ignores header if a later request has been answered, because a home sets it when the request arrives.
@@ -171,7 +172,7 @@ func (f *failoverTransport) RoundTrip(request *http.Request) (*http.Response, er
 			} else if outcome == "" && response.Header.Get(CutOffHeader) != "" && f.hasSuccessor(ctx) {
 				outcome = NotExecuted
 			}
-		} else if !f.hasFurtherEndpoint() || ctx.Err() != nil {
+		} else if canRecover := f.hasFurtherEndpoint() || wasSent && f.hasStandby(); !canRecover || ctx.Err() != nil {
 			return nil, err
 		}
 		deadline = cmp.Or(deadline, time.Now().Add(TakeoverTimeout))
@@ -255,7 +256,7 @@ func (f *failoverTransport) attemptRequest(current endpoint, request *http.Reque
 	response, err := current.sendRequest(httptrace.WithClientTrace(ctx, trace), request)
 	// A response is read whole, so that it can be repeated, unless it is a backup, which can have gigabytes, or an endless stream.
 	isDownload := request.URL.Path == apiv1connect.AgentServiceDownloadGeneratorProcedure || request.URL.Path == apiv1connect.AgentServiceReadLedgerProcedure
-	if err == nil && f.hasFurtherEndpoint() && (isDownload || !strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")) {
+	if err == nil && f.hasStandby() && (isDownload || !strings.HasPrefix(request.Header.Get("Content-Type"), "application/connect+")) {
 		var content []byte
 		content, err = io.ReadAll(response.Body)
 		_ = response.Body.Close()

@@ -140,6 +140,30 @@ func TestOnlyARepeatableWriteIsSentTwice(t *testing.T) {
 	}
 }
 
+func TestAbortedReadIsRepeatedAtAStandbyWithoutLANAddresses(t *testing.T) {
+	t.Parallel()
+	for _, hasSentHeader := range []bool{false, true} {
+		var requestCount atomic.Int64
+		standby := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(HomesHeader, formatDigest(nil))
+			writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+			if request.URL.Path != ProbePath && requestCount.Add(1) == 2 {
+				if hasSentHeader {
+					writer.(http.Flusher).Flush()
+				}
+				panic(http.ErrAbortHandler)
+			}
+		}))
+		t.Cleanup(standby.Close)
+		client := newTestClient(t, Target{URL: standby.URL, Token: "token", Fingerprint: formatDigest(standby.Certificate().Raw)})
+		for range 2 {
+			_, err := client.GetStatus(t.Context(), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, 3, requestCount.Load())
+	}
+}
+
 func TestServerWithAnotherKeyGetsNoToken(t *testing.T) {
 	t.Parallel()
 	agent, standby, target := startHomes(t, func([]byte) string { return formatDigest(nil) })

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
@@ -26,6 +27,8 @@ const (
 	maxDrawLossCount = 3
 	// silenceMemoryDuration is how long a lease that was lost to silence counts, beyond the silence that it allows.
 	silenceMemoryDuration = time.Hour
+	// reconnectTimeout is how long after the agent's start or a takeover a drawing waits for a running trainer, which retries every second.
+	reconnectTimeout, reconnectPollInterval = 5 * time.Second, 50 * time.Millisecond
 )
 
 // errHolderChanged ends a drawing's wait in a queue that findDrawHolder no longer selects.
@@ -36,6 +39,7 @@ type Trainer struct {
 	layout       *model.Layout
 	broker       *lease.Broker
 	drawingSlots *semaphore.Weighted
+	startTime    time.Time
 
 	mutex sync.Mutex // guards the fields below
 	// extendedSilence replaces lease.HeartbeatTimeout until extensionEndTime. It doubles when a lease is lost to silence, so that trainers
@@ -46,7 +50,7 @@ type Trainer struct {
 
 // NewTrainer returns the trainer of a model. Its tasks wait until a process attaches.
 func NewTrainer(layout *model.Layout, broker *lease.Broker) *Trainer {
-	return &Trainer{layout: layout, broker: broker, drawingSlots: semaphore.NewWeighted(drawingSlotCount)}
+	return &Trainer{layout: layout, broker: broker, drawingSlots: semaphore.NewWeighted(drawingSlotCount), startTime: time.Now()}
 }
 
 // HolderName is the lease holder's name of every external trainer.
@@ -194,6 +198,9 @@ func (t *Trainer) runDrawTask(ctx context.Context, task lease.Task) (*apiv1.Comp
 // OpenGenerator returns a refusal unless a trainer is attached. ctx bounds the calls of Draw.
 func (t *Trainer) OpenGenerator(ctx context.Context, encoded []byte, styles []*apiv1.GeneratorStyle) (*Generator, error) {
 	_, format, err := t.findDrawHolder()
+	for err != nil && time.Since(t.startTime) < reconnectTimeout && clock.Sleep(ctx, reconnectPollInterval) == nil {
+		_, format, err = t.findDrawHolder()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -87,6 +87,28 @@ func TestPollFromBeforeTheModelWasEnabledAgainDraws(t *testing.T) {
 	})
 }
 
+func TestDrawingWaitsForATrainerOnlyAfterTheAgentsStart(t *testing.T) {
+	for _, isTrainerRunning := range []bool{false, true} {
+		testWithTrainer(t, func(t *testing.T, f *fixture) {
+			start, results := time.Now(), make(chan error, 1)
+			go func() {
+				_, err := f.OpenGenerator(t.Context(), nil, nil)
+				results <- err
+			}()
+			time.Sleep(time.Second)
+			if isTrainerRunning {
+				f.startPoll(true)
+				require.NoError(t, <-results)
+				return
+			}
+			require.ErrorContains(t, <-results, "none is attached")
+			_, err := f.OpenGenerator(t.Context(), nil, nil)
+			require.ErrorContains(t, err, "none is attached")
+			require.Equal(t, 5*time.Second, time.Since(start))
+		})
+	}
+}
+
 func TestDrawingNeedsNoTrainingSlot(t *testing.T) {
 	testWithTrainer(t, func(t *testing.T, f *fixture) {
 		leases := f.startPoll(true)
