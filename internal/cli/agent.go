@@ -114,9 +114,7 @@ func openAgent(command *cobra.Command) (*agentclient.Client, error) {
 	if command.Annotations[homeFallbackAnnotation] == "" {
 		target.AgentOffTimeout = target.ConnectTimeout
 	}
-	if directory, err := os.UserCacheDir(); err == nil {
-		target.CacheDirectory = filepath.Join(directory, "sketchmix", "homes")
-	}
+	target.CacheDirectory = getHomeCacheDirectory()
 	switch {
 	case target.ConnectTimeout <= 0:
 		return nil, fmt.Errorf("--agent-timeout is %s, expected a positive duration", target.ConnectTimeout)
@@ -126,6 +124,20 @@ func openAgent(command *cobra.Command) (*agentclient.Client, error) {
 		return nil, errors.New("--agent needs --token; the studio's owner creates one with `sketchmix studio account add`")
 	}
 	return target.NewClient()
+}
+
+// getHomeCacheDirectory returns "" if the user has no cache directory.
+func getHomeCacheDirectory() string {
+	directory, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(directory, "sketchmix", "homes")
+}
+
+// forgetKnownHomes follows a join, after which the homes that commands have cached for --home must get no token of it.
+func forgetKnownHomes(command *cobra.Command) {
+	agentclient.Target{Home: getHome(command), CacheDirectory: getHomeCacheDirectory()}.ForgetHomes()
 }
 
 // openHomeAgent connects to the process in --home or, if there is none, to the studio's other home.

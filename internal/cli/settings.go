@@ -165,6 +165,16 @@ func setFlagFromNode(command *cobra.Command, name string, node yaml.Node) error 
 		if err := node.Decode(&items); err != nil {
 			return err
 		}
+		if placeholder, _ := pflag.UnquoteUsage(flag); placeholder == "command" && len(items) > 1 {
+			return fmt.Errorf("--%s is a list of %d items, expected one shell command as a string", name, len(items))
+		} else if flag.Value.Type() == "stringArray" && len(items) > 1 { // It does not split a value at commas.
+			for _, item := range items {
+				if err := command.Flags().Set(name, item); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
 		value = strings.Join(items, ",")
 	} else if err := node.Decode(&value); err != nil {
 		return err

@@ -80,3 +80,13 @@ func TestFlagOverridesAConfiguredOneThatItExcludes(t *testing.T) {
 	require.NoError(t, command.ValidateFlagGroups())
 	require.Equal(t, "jsonl", command.Flag("format").Value.String())
 }
+
+func TestConfiguredListKeepsItsItemsAndIsNoShellCommand(t *testing.T) {
+	command, err := parseSettings(t, "studio sides:\n  release: [coats, dresses]", "studio", "sides")
+	require.NoError(t, err)
+	paths, err := command.Flags().GetStringArray("release")
+	require.NoError(t, err)
+	require.Equal(t, []string{"coats", "dresses"}, paths)
+	_, err = parseSettings(t, "studio run:\n  hook: [notify, --urgent]", "studio", "run")
+	require.ErrorContains(t, err, "--hook is a list of 2 items, expected one shell command")
+}

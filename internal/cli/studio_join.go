@@ -81,6 +81,7 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	if err != nil {
 		return err
 	}
+	forgetKnownHomes(command)
 	return printJoinResult(command, credentials, sharing)
 }
 

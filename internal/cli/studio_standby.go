@@ -60,6 +60,7 @@ func newStandbyJoinCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			forgetKnownHomes(command)
 			return printConfirmation(command, "Joined as the standby %s. This home will hold all of the studio's keys and "+
 				"generators, so keep it on an encrypted disk.\nStart it with `sketchmix studio run`.", lease.GetStandby().GetName())
 		},

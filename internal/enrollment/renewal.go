@@ -74,7 +74,7 @@ func RunRenewalLoop(ctx context.Context, credentials *pki.Credentials, dial clie
 
 // pollRevocationLists asks all nodes, because a stolen node would not announce its own revocation to its clients.
 func pollRevocationLists(ctx context.Context, credentials *pki.Credentials, dial client.DialFunc) {
-	for clock.Sleep(ctx, revocationPollInterval) == nil {
+	for clock.SleepAcrossSuspension(ctx, revocationPollInterval) == nil {
 		for _, address := range credentials.GetAddresses() {
 			_ = credentials.ExchangeRevocationList(ctx, dial, address) // The session reports unreachable nodes.
 		}

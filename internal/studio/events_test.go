@@ -92,6 +92,25 @@ func TestAddedAccountDoesNotReadItsPredecessorsEvents(t *testing.T) {
 	require.NotContains(t, listEvents(callAgent(host, host.api.AddAccount, account).GetToken()), "mix_complete")
 }
 
+func TestDesignerReadsNoEventAboutTheOwnersSharing(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	host := studios[0]
+	startAgents(host)
+	ownerKinds := []string{"holder_revoked", "offline_use_undecided", "pairs_shared", "pairs_delayed", "pairs_held", "shared_pairs_copied"}
+	for _, kind := range append(ownerKinds, "disconnected") {
+		require.NoError(t, host.agent.detector.StoreEvent(kind, "message"))
+	}
+	host.waitForEvent("disconnected")
+	designer := agentclient.New(host.agent.GetURL(), callAgent(host, host.api.AddAccount, &apiv1.Account{Name: "maria"}).GetToken())
+	designerEvents := callAgent(host, designer.ListEvents, &apiv1.ListEventsRequest{}).String()
+	ownerEvents := callAgent(host, host.api.ListEvents, &apiv1.ListEventsRequest{}).String()
+	require.Contains(t, designerEvents, "disconnected")
+	for _, kind := range ownerKinds {
+		require.Contains(t, ownerEvents, kind)
+		require.NotContains(t, designerEvents, kind)
+	}
+}
+
 func TestAgentExitsIfItCannotStoreAGenerator(t *testing.T) {
 	_, studios := enrollStudios(t, 2)
 	requester := studios[0]

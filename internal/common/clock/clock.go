@@ -18,6 +18,25 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	return ctx.Err()
 }
 
+// wallClockPollInterval bounds the time from the end of a suspension until SleepAcrossSuspension notices it.
+const wallClockPollInterval = time.Minute
+
+// SleepAcrossSuspension is Sleep that also counts the time in which the machine is suspended, which stops the monotonic clock.
+func SleepAcrossSuspension(ctx context.Context, duration time.Duration) error {
+	return sleepOnBothClocks(ctx, duration, func() time.Time { return time.Now().Round(0) })
+}
+
+// sleepOnBothClocks returns once either clock has advanced by duration, so a wall clock that is set back delays nothing.
+func sleepOnBothClocks(ctx context.Context, duration time.Duration, readWallClock func() time.Time) error {
+	monotonicDeadline, wallDeadline := time.Now().Add(duration), readWallClock().Add(duration)
+	for {
+		remaining := min(time.Until(monotonicDeadline), wallDeadline.Sub(readWallClock()))
+		if err := Sleep(ctx, min(remaining, wallClockPollInterval)); err != nil || remaining <= wallClockPollInterval {
+			return err
+		}
+	}
+}
+
 // SleepUntil returns nil at wakeTime, or the cause of ctx's cancellation if that comes first.
 func SleepUntil(ctx context.Context, wakeTime time.Time) error {
 	_ = Sleep(ctx, time.Until(wakeTime))

@@ -76,6 +76,9 @@ func (t Target) readKnownHomes() (known knownHomes) {
 	return known
 }
 
+// ForgetHomes makes later clients of the target send nothing to the homes that earlier ones have learned of.
+func (t Target) ForgetHomes() { t.writeKnownHomes(knownHomes{}) }
+
 // writeKnownHomes ignores errors, which cost only the failover of a later command.
 func (t Target) writeKnownHomes(known knownHomes) {
 	if path := t.getCachePath(); known.header == "" {

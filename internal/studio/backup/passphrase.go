@@ -21,6 +21,8 @@ const (
 	minPassphraseLength = 8
 	// maxPassphraseFileBytes ends the read of a device or of a wrong file.
 	maxPassphraseFileBytes = 64 << 10
+	// maxWorkFactor bounds the memory of a decryption to 1 GiB, whatever the file states. Every release has written 18.
+	maxWorkFactor = 20
 )
 
 // Passphrase encrypts and decrypts a backup.
@@ -81,6 +83,7 @@ func (p Passphrase) ListIdentities() (identities []age.Identity, err error) {
 		if err != nil {
 			return nil, err
 		}
+		identity.SetMaxWorkFactor(maxWorkFactor)
 		identities = append(identities, identity)
 	}
 	return append(identities, scheduleIdentity(slices.Clone(identities))), nil

@@ -60,3 +60,11 @@ func TestPassphraseThatCannotBeTypedIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "not plain text")
 	}
 }
+
+func TestBackupWithAnExcessiveWorkFactorIsRefusedBeforeHashing(t *testing.T) {
+	identities, err := Passphrase{Text: "correct horse"}.ListIdentities()
+	require.NoError(t, err)
+	const salt = "AAAAAAAAAAAAAAAAAAAAAA"
+	_, err = identities[0].Unwrap([]*age.Stanza{{Type: "scrypt", Args: []string{salt, "21"}, Body: make([]byte, 32)}})
+	require.ErrorContains(t, err, "work factor too large")
+}

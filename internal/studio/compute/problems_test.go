@@ -47,3 +47,30 @@ func TestAbortedTaskIsAProblemUntilItsMixSucceedsOrEnds(t *testing.T) {
 		require.Empty(t, f.ListProblems(nil, nil))
 	})
 }
+
+func TestTaskThatRefusesACleanAttemptIsTrainedInTheNextCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		remainingFailureCount := 0
+		f := startEngine(t, t.TempDir(), nil, func(context.Context) error {
+			if remainingFailureCount--; remainingFailureCount < 0 {
+				return nil
+			}
+			return errors.New("out of memory")
+		})
+		errNeedsState := errors.New("the task needs its state")
+		trainTask := func() error {
+			job := &scheduler.Job{Kind: scheduler.KindGenerator, Model: extraModelName, Mix: 7}
+			defer f.RemoveJob(job)
+			_, err := f.Train(t.Context(), Request{Job: job, BuildTask: func(isClean bool) (*apiv1.TrainingTask, error) {
+				if isClean {
+					return nil, errNeedsState
+				}
+				return &apiv1.TrainingTask{Generator: &apiv1.GeneratorTask{}}, nil
+			}})
+			return err
+		}
+		remainingFailureCount = maxStatefulFailureCount
+		require.ErrorIs(t, trainTask(), errNeedsState)
+		require.NoError(t, trainTask())
+	})
+}

@@ -124,6 +124,7 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 			e.logLosses(ctx, request.Job, &current.result)
 			return &current.result, nil
 		case current.buildErr != nil:
+			counter.errorCount.Store(0) // Otherwise a task that cannot start without its state would never get another attempt.
 			return nil, current.buildErr
 		case errors.Is(err, errDataChanged) || errors.Is(err, styles.ErrBaseReplaced):
 			continue

@@ -22,6 +22,12 @@ const (
 	maxEventWait = time.Minute
 )
 
+// conditionEventKinds are the events without a mix that a designer receives. Any other is for owners.
+var conditionEventKinds = []string{
+	"connected", "disconnected", "problem", "problem_resolved", "state_lost", "style_changed", "style_poor",
+	"takeover", "data_copy_differs", "standby_out_of_sync", "standby_in_sync",
+}
+
 func (s *agentService) ListEvents(
 	ctx context.Context, request *connect.Request[apiv1.ListEventsRequest],
 ) (*connect.Response[apiv1.ListEventsResponse], error) {
@@ -42,8 +48,10 @@ func (s *agentService) ListEvents(
 	}
 	caller, err := s.accounts.Authenticate(getBearerToken(request.Header())) // The account may have been removed meanwhile.
 	response.Events = slices.DeleteFunc(response.Events, func(event *apiv1.StudioEvent) bool {
-		if caller.IsOwner || event.GetMix() == 0 {
+		if caller.IsOwner {
 			return false
+		} else if event.GetMix() == 0 {
+			return !slices.Contains(conditionEventKinds, event.GetKind())
 		}
 		record, readErr := s.store.GetMix(event.GetMix())
 		err = cmp.Or(err, readErr)

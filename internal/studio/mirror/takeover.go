@@ -43,6 +43,7 @@ func RecordTakeover(home string, tables *records.Store, database *store.Store) (
 	}
 	sequence, err := database.GetEventSequence()
 	gapErr := database.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: time.Now().UnixMilli(), IsTakeover: true}, 0)
+	err = cmp.Or(err, database.DeleteTrainingStates()) // They are not replicated, and the other home may have trained further rounds.
 	// A promoted home does not know the other's latest event.
 	err = cmp.Or(err, gapErr, database.RaiseEventSequence(sequence+eventSequenceGap), database.SkipLostEventSequences(), database.Sync())
 	return err == nil, err

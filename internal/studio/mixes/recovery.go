@@ -76,7 +76,7 @@ func (g *generatorRecovery) runScrubLoop(ctx context.Context) error {
 			}
 			return ctx.Err()
 		})
-		if err != nil || clock.Sleep(ctx, scrubInterval) != nil {
+		if err != nil || clock.SleepAcrossSuspension(ctx, scrubInterval) != nil {
 			return err
 		}
 	}

@@ -6,7 +6,8 @@ package records
 //
 // The first line has the format version, and each other one a batch, which therefore is atomic. JSON has no raw newline, so
 // damage costs only the lines that it touches, and no value can imitate a line. The zeros are allocated disk space: a batch
-// overwrites them, which succeeds on a full disk. A compaction writes one line per record.
+// overwrites them, which succeeds on a full disk. A compaction writes one line per record. A batch that needs a later
+// version than the first line states it too.
 
 import (
 	"bytes"
@@ -52,6 +53,11 @@ func formatChecksum(encoded []byte) []byte {
 
 func encodeLines(lines ...line) (content []byte, err error) {
 	for _, next := range lines {
+		for _, record := range next.Records {
+			if !record.isTombstone() {
+				next.FormatVersion = max(next.FormatVersion, tableFormatVersions[record.Table])
+			}
+		}
 		encoded, err := json.Marshal(next)
 		if err != nil {
 			return nil, err
@@ -100,7 +106,7 @@ func loadFile(path string) (loaded *file, records []Record, err error) {
 
 // EncodeFile returns the contents of a file that holds records.
 func EncodeFile(records []Record) ([]byte, error) {
-	lines := []line{{FormatVersion: FormatVersion}}
+	lines := []line{{FormatVersion: baseFormatVersion}}
 	for record := range slices.Chunk(records, 1) {
 		lines = append(lines, line{Records: record})
 	}

@@ -25,8 +25,15 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-// FormatVersion is the version of the files and of the tables' values.
-const FormatVersion = 4
+const (
+	// FormatVersion is the latest version of the files and of the tables' values.
+	FormatVersion = 5
+	// baseFormatVersion is that of a file without a record of tableFormatVersions.
+	baseFormatVersion = 4
+)
+
+// tableFormatVersions holds the tables that a reader of baseFormatVersion must not ignore. It would accept suspended tokens.
+var tableFormatVersions = map[string]int{"access-suspensions": 5}
 
 // FileName is the name of the file in both the identity directory and the state directory.
 const FileName = "records"

@@ -128,6 +128,27 @@ func TestNewerFormatIsRefusedUnchanged(t *testing.T) {
 	require.Equal(t, newer, content)
 }
 
+func TestOnlyASuspensionMakesAFileUnreadableForThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	home, _ := createHome(t)
+	store, err := Open(home, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer store.Close()
+	for _, table := range []string{"texts", "access-suspensions"} {
+		require.NoError(t, store.Update(func(batch *Batch) error {
+			NewTable[string](table).Put(batch, "key", "value")
+			return nil
+		}))
+		appended, err := os.ReadFile(ListPaths(home)[0])
+		require.NoError(t, err)
+		compacted, err := EncodeFile(store.ListRecords())
+		require.NoError(t, err)
+		for _, content := range [][]byte{appended, compacted} {
+			require.Equal(t, table != "texts", bytes.Contains(content, []byte(`"format_version":5`)), table)
+		}
+	}
+}
+
 func TestOpenLocksTheHome(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

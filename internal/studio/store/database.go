@@ -148,8 +148,10 @@ func (d *database) commitBatch(options *pebble.WriteOptions, fill func(*pebble.B
 			if onChange := d.onChange.Load(); onChange != nil {
 				defer (*onChange)(listReplicatedKeys(batch))
 			}
-			err = batch.Commit(options)
-			d.writeCount.Add(1)
+			hasWrites := batch.Count() > 0 // The batch of a sync has none.
+			if err = batch.Commit(options); hasWrites {
+				d.writeCount.Add(1)
+			}
 		}
 		return errors.Join(err, batch.Close())
 	})

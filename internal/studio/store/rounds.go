@@ -37,6 +37,14 @@ func (r *Rounds) PutTrainingState(mix uint64, state *storepb.TrainingState) erro
 	return r.putMessage(makeKey(prefixTraining, mix), state)
 }
 
+// DeleteTrainingStates deletes the studio's private state in every live mix. It does not sync the store.
+func (r *Rounds) DeleteTrainingStates() error {
+	return r.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		keys := makePrefixRange(prefixTraining)
+		return batch.DeleteRange(keys.lower, keys.upper, nil)
+	})
+}
+
 // VisitVersions visits the stored versions and checkpoints of a live mix in ascending order.
 func (r *Rounds) VisitVersions(mix uint64, visit func(*apiv1.GetVersionsResponse) error) error {
 	return visitMessages(r.database, makeVersionRange(mix), visit)

@@ -61,6 +61,14 @@ func TestSyncThroughSyncsOnlyWhatNoEarlierSyncCovered(t *testing.T) {
 	require.Equal(t, "dilmtv", listPrefixes(t, openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))))
 }
 
+func TestSyncIsNoWriteThatNeedsAnotherSync(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	fillLiveMix(t, store)
+	writeCount := store.GetWriteCount()
+	require.NoError(t, store.SyncThrough(writeCount))
+	require.Equal(t, writeCount, store.GetWriteCount())
+}
+
 func TestSyncedWritesSurvivePowerLoss(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	store := openTestStore(t, fileSystem)

@@ -119,6 +119,46 @@ func createDirectory(fs vfs.FS, path string) error {
 	return syncDirectory(fs, parent)
 }
 
+// syncTree makes path and everything below it durable. It skips what the process may not open.
+func syncTree(fs vfs.FS, path string) error {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return err
+	} else if !info.IsDir() {
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified) // Windows syncs only a writable handle.
+		if err != nil {
+			return ignorePermissionError(err)
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}
+	names, err := fs.List(path)
+	if err != nil {
+		return ignorePermissionError(err)
+	}
+	for _, name := range names {
+		if err := syncTree(fs, fs.PathJoin(path, name)); err != nil {
+			return err
+		}
+	}
+	return syncDirectory(fs, path)
+}
+
+// syncReplica makes a replica durable that an operator has just copied in, or whose rename a process crash has left only visible.
+func syncReplica(options Options) error {
+	if options.isReadOnly {
+		return nil
+	}
+	return errors.Join(syncTree(options.FS, options.joinPath(replicaName)), syncDirectory(options.FS, options.Directory),
+		ignorePermissionError(syncDirectory(options.FS, options.FS.PathDir(options.Directory))))
+}
+
+func ignorePermissionError(err error) error {
+	if errors.Is(err, iofs.ErrPermission) {
+		return nil
+	}
+	return err
+}
+
 // DiscardReplica moves the replica aside, which leaves the data directory empty, and returns its new path.
 func DiscardReplica(options Options) (string, error) {
 	numbers, err := listNumberedFiles(options.FS, options.Directory, discardedNameFormat)

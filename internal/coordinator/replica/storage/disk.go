@@ -60,8 +60,7 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	if err != nil {
 		return nil, err
 	}
-	// A process crash can leave the rename that created the replica visible and not yet durable.
-	if err := syncDirectory(options.FS, options.Directory); err != nil {
+	if err := syncReplica(options); err != nil {
 		return nil, err
 	}
 	purgedIndexes, err := listNumberedFiles(options.FS, options.joinPath(replicaName), purgedNameFormat)

@@ -1,0 +1,96 @@
+# What became of the bugs and leads that were on record at 2f407166
+
+A model that wrote none of the earlier fixes compared each row with the journal, the manual and the code. It did not run the fixes again for this table.
+R1 to R57 number a review of that release, and the other IDs are its known issues. The leads are what testers (models) had read or seen once.
+
+**Fixed** and **Attempted** name the entry in `bugs/` or here. An attempted bug is still open. **Limit** means that [limits](../docs/limits.md), the named page or the row
+argues why no fix exists. **Open** means that no attempt is on record.
+
+| ID or area | Bug | State | Where, or why |
+|---|---|---|---|
+| R1 | A successor misses a deleted pair | Fixed | deletion-during-takeover |
+| R2 | Edited copies are missed | Attempted | style-membership.md; edited-copy |
+| R3 | An undecoded pair is not held | Fixed | deleted-spare-pair-in-another-style |
+| R4 | An offline withdrawal stops no delivery | Limit | The command now fails: unconfirmed-restriction-succeeds |
+| R5 | An offline agent draws a withdrawn style | Fixed in part | offline-agent-draws-withdrawn-style; the other styles of the mix are open |
+| R6 | A removed standby keeps keys | Fixed | removed-standby-keeps-keys; the rest is a limit |
+| R7 | A cut-off agent serves reads | Fixed | cut-off-agent-serves-reads |
+| R8 | A disk image counts as its home | Limit | lease-after-rollback.md rejects the counter |
+| R9 | A rollback names the wrong holder | Fixed | original-reports-for-its-copy |
+| R10 | A restore loses deliveries | **Open** | restore-loses-delivery; lost-delivery |
+| R11 | A recovery that loses a first commit admits older agents | **Open** | It needs an agent of 88e3997 beside the upgraded one |
+| R12 | A replaced key or a full disk prevents a withdrawal | Limit | |
+| R13 | Deposits reveal membership | Attempted | leakage.md: from 0.65 to 0.54 at 128 pixels |
+| R14, R15 | A compromised node; outdated complete copies | Limit | |
+| minority/01 | A swapped pair is used | Attempted | declared-sides.md |
+| review2-backup/03, K9, K10, K3, replica/03 | Every record is lost | Limit | |
+| unrefused-agent | A withdrawal succeeds on a replaced agent | Fixed | unconfirmed-restriction-succeeds |
+| K4, K34, files/05, K5, sparse-trunk | Wrong sketches and weights | Attempted | verdict-misses-marks-among-seams, rule-lost-with-large-groups, open-ink-outlines-and-lag |
+| R16 | Training lacks the picture search | Fixed | training-lacks-picture-search |
+| R17 | Scattered marks are lost, and seams merge | Attempted | blend-score.md, random-marks.md |
+| R18 | The vectorizer merges and invents marks | Attempted | curves-lose-dashes-and-faint-stripes, curves-misdraw-marks-on-tones |
+| R19 | `studio uses` loses a moved pair | Attempted | uses-misses-edit-with-move; edited-and-moved |
+| R20 | A late event | Fixed | standby-lease.md, follower-repeats-or-misses-events |
+| R21 | Credits and reuses are miscounted | Fixed | credits-omit-earlier-delivery; a crash's 2 s are a limit |
+| R22 | A private requester halves the updates below level 4 | **Open** | Only while a node runs 88e3997 |
+| rounds/02, and four bugs of earlier releases' data | | Limit | |
+| damaged-jpeg, K11, K14, K6, K16 | | Attempted, or argued | Known issues; open-limits-of-replication |
+| R23 | Commands fail beside an out-of-sync standby | Fixed | waiting-standby-fails-clients |
+| R24, R25 | A mix waits for an impossible deposit | Fixed | mix-waits-for-impossible-deposit |
+| R26 | Mixes wait for sleeping partners after a join or a restore | Limit | Only the partner can wrap a key or confirm its consent; rejoin-loses-deposit-keys |
+| R27, R28 | The cluster or a studio waits for a missing home | Limit | standby-on-other-systems.md has `chmod` |
+| R29 | Dials and cancellations exhaust a node | Fixed in part | dials-exclude-other-studios, requests-for-mixes-slow-every-node |
+| R30 | A stalled node delays a backup | Fixed | stalled-backup-and-unlimited-downloads; one read still holds the lock |
+| R31 | A copy publishes its addresses | Fixed | copy-publishes-addresses |
+| files/08 | An AVIF file exceeds the budget | Fixed in part | decoders-freeze-the-agent |
+| R32, R40, R41, R42 | Open bugs lack tests or entries | Fixed | delisted-bugs.md |
+| R33, R34 | Outdated figures and upgrade steps | Fixed | The manual |
+| R35 | A new home cannot reproduce a digest | **Open** | The owner repeats `studio share` |
+| R36 | Unrelated sketches are held | Attempted | style-membership.md has the trade-off |
+| R37 | Memory exceeds the figures | Fixed in part | concurrent-draws-exhaust-memory; the worker and the keys of 10,000 studios are open |
+| R38 | Python lacks proportions; the average gains little | Fixed; stated | proportions.md; docs/method.md |
+| R39 | A test counts two dials | Fixed | uplink-cap-pause-redials |
+| R43, R44, R45 | Three tests accept a refusal or repeat a call | **Open** | Unchanged. Their repetitions are bounded by a timeout or a count. |
+| R46 | The page's test accepts a poor mix | Fixed | review-of-changed-tests.md |
+| R47 | The verdict's limits were widened | Attempted | A new blind test in verdict.md |
+| R48 | CI has one seed | Attempted | host-dependent-tests.md; other seeds found three bugs of holds |
+| R49, R51, R52 | Untried faults | Tried in part | Not clock jumps, a real LAN, or 30 days without contact |
+| R50 | A missing directory fsync | **Open** | ext4 hides it, and the agent's files have no simulated disk |
+| R53, R54, R56 | Damage in a standby; two changed copies; consent after a download | Fixed | damaged-standby-replaces-generator, merge-revives-deleted-pair, mix-completes-from-withdrawn-deposit |
+| R55 | A wrong clock orders records | Attempted | merging-homes.md; restore-clock |
+| R57 | No real editor, wearer or designer | **Open** | None was available |
+| Operator | A restore renames a standby, loses mix counts or its removal; a promotion lowers the lease's counter | Fixed | restore-renames-standby, terms.md, rollback-loses-change-of-standby |
+| Operator | A revocation ends `--end-with-withdrawal` styles; only upgraded agents are witnesses; the original home's removal causes no `holder_revoked`; "88e3997 or earlier" below level 4 | **Open** | Not reproduced or judged. The second and the last end with the upgrade from 88e3997. |
+| Operator | A revoked requester's mix names its partners as blocking; sketches with a dark frame are skipped | **Open** | |
+| Clients | A worker stays with a fenced copy; an export counts twice; a cut-off agent confirms a correction or serves a revoked worker | Fixed in part | cut-off-agent-confirms-correction, cut-off-agent-serves-reads. The first two were not reproduced. |
+| Clients | A join keeps the cached homes; a list as `hook`; scrypt's work factor; idle syncs; timers in a suspension | Fixed | small-leads-of-the-agent |
+| Clients | A trainer gets an earlier term's `local_state` after two takeovers | Fixed | small-leads-of-the-agent |
+| Clients | `GetDeposit` does not resume; a round trip above 2.2 s may hold no session | **Open** | |
+| Clients | A head is not clipped | Stated | docs/formats.md. The requester's verdict judges it. |
+| Clients | `read_pairs()` has a converted copy twice; `standby list` needs a home; a call can take 1.5 times `--agent-timeout`; the Go example needs `internal/pki` | **Open** | |
+| Standby | A token outlives its issuer or a suspension; copies on Windows; open files on Windows; witnesses | Fixed | standby-token-outlives-issuer, standby-on-other-systems.md, successor-is-no-witness |
+| Standby | `studio share` takes the store's lock; a merge leaves a key unused | Fixed | agent-refused-beside-a-command; `MergeKeyrings` |
+| Standby | A merge keeps one home's descriptions, orders names by the clock, and adds events that no hook gets | **Open** | |
+| Standby | A scan's record is lost on a full disk, so an outdated copy can match | **Open** | The error cannot block the scan, which may be a withdrawal. |
+| Standby | A truncated log repeats event numbers; a `takeover` event without a name after a join; a promoted copy's original never merges | **Open** | |
+| Standby | A standby that restores the other home's backup waits as a copy; a restore revives a removed one | Stated; fixed | docs/standby.md; rollback-loses-change-of-standby |
+| Guards | A designer reads the owner's events | Fixed | designer-reads-owner-events |
+| Guards | A malformed lease; the memory of the nodes' requests | Fixed | lease-accepts-malformed-values, several-studios-exhaust-a-node |
+| Guards | Reads delay a withdrawal; any client can use the handshakes for named nodes; `PresentPin` has no rate | Attempted; **open** | dials-exclude-other-studios reserves some handshakes |
+| Guards | The memory of `Draw`, `CompleteTask` and the standby's stream; tombstones of blends | **Open** | Each needs a token of the studio. |
+| Guards | A tiny faulty deposit clips an honest one | Limit | A member can send useless deltas. |
+| Guards | Bidirectional controls; paths that are not UTF-8; an export has no checksum | **Open** | |
+| Deposits | A copied `state/` is not synced; seven errors block a mix | Fixed | copied-state-is-not-synced, generator-task-never-retried |
+| Deposits | A stale home or an undecoded edit keeps a superseded deposit; 16 replacements | Fixed | stale-home-keeps-deposit, undecoded-edit-keeps-deposit, seventeenth-withdrawal-drops-a-partner |
+| Deposits | A requester can download its committed version after a withdrawal | **Open** | It has the ended deposit's delta, but no head. The mix needs it to continue with a replacement. |
+| Deposits | A removed studio cannot train its live mixes again | Limit | A removal must delete its heads. |
+| Sharing | A deleted link target; offline use does not widen | Fixed | failed-scan-keeps-deposit; `Consent.IsWiderThan` |
+| Sharing | Resemblance varies; `style release` during the first import | Attempted | style-membership.md, style-command-waits-for-hashing |
+| Sharing | Relaxed terms precede the end of a derived deposit; an import precedes a scan; a mix that holds block names no cause | **Open** | Only gray models still derive styles. |
+| Files | An edit outside a file's middle; a stalled or unmounted backup disk; a copy's rotation | Fixed | edit-with-equal-middle, stalled-share-blocks-schedule, backups-below-unmounted-disk, restored-copy-rotates-backups |
+| Files | A UTF-16 line in a UTF-8 list | Fixed | style-list-in-windows-1252; the list is refused |
+| Files | The status names a deleted backup; planar YCbCr TIFF and monochrome AVIF differ | **Open** | |
+| Sketches | False `poor` marks; a split hatch; a halo; no `outdated` mark outside the active hours | Fixed | armpits-mark-fills-poor, hatch-phase-splits-a-hand, fill-halo, change-is-unreported-until-its-import |
+| Sketches | After a rename, the old name draws the older mix without a warning; the sample's size during an update | **Open** | |
+| Limits | Local mix numbers; a refresh beside additions; long `Hello`s and withdrawals; 512 deposits | Fixed | mix-numbers-enter-local-range, refresh-of-deposits-takes-wrong-revision, withdrawal-beside-many-mixes, waiting-mixes-exhaust-deposits |
+| Limits | 200,000 pairs keep a core busy; 171 styles in three sizes | **Open** | |
