@@ -78,3 +78,17 @@ func TestOneCommandDeletesABoundedNumberOfSingleKeys(t *testing.T) {
 	f.narrowList("b", "a")
 	require.Equal(t, mixes[4:], f.listEndedOrigins("a", mixes...))
 }
+
+func TestMixWithARemovedStudioIsNoOrigin(t *testing.T) {
+	f := newDepositFixture(t)
+	f.commitDecisions("c", &commitRequest{Sharing: &apiv1.Sharing{Studios: []string{"a", "b"}}})
+	f.storeDeposit("c", 4)
+	withRemoved, withoutRemoved := f.createDepositMix("a", "b", "c"), f.createDepositMix("a", "c")
+	f.requireApplied(f.newComplete(withRemoved))
+	f.requireApplied(f.newComplete(withoutRemoved))
+	require.Empty(t, f.listEndedOrigins("a", withRemoved, withoutRemoved))
+	f.commitDecisions("c", &commitRequest{Sharing: &apiv1.Sharing{Studios: []string{"a"}}})
+	require.Equal(t, []uint64{withRemoved}, f.listEndedOrigins("a", withRemoved, withoutRemoved))
+	require.False(t, f.requestReuse(f.createDepositMix("a", "b"), withRemoved))
+	require.True(t, f.requestReuse(f.createDepositMix("a", "c"), withoutRemoved))
+}

@@ -96,8 +96,9 @@ func (m *Machine) readOrigin(store kv.Reader, requester string, number uint64) (
 		shaper := origin.describeReuseMember(index)
 		shaper.isDepositStored, shaper.isStanding = stored != nil && wrapped != nil, stored.GetDeposit().GetHeader().GetMix() == 0
 		shaper.isNarrowed = stored.GetIsNarrowed()
-		// After a replacement, the version holds the ended one.
-		if len(origin.Status.Members[index].ReplacedDeposits) > 0 || origin.studios[index].AreDepositsSuspended {
+		// After a replacement, the version holds the ended one. A shorter list ends it for the cohorts that have a removed studio.
+		if len(origin.Status.Members[index].ReplacedDeposits) > 0 || origin.studios[index].AreDepositsSuspended ||
+			m.HasLevel5() && !origin.isSharedWithCohort(index) {
 			shaper.isDepositStored = false
 		}
 		shapers = append(shapers, shaper)
