@@ -139,4 +139,4 @@ present one. [bugs/](bugs) has one file per bug.
 - [Tests that depended on the host](host-dependent-tests.md)
 - [Review of the tests that changed after 09d6f8be](review-of-changed-tests.md)
 - [Bugs that left the list without a successor test](delisted-bugs.md)
-- [Are four changed tests as strict as before?](review-of-changed-tests.md)
+- [What became of the bugs and leads on record at 2f407166](recorded-bugs.md)

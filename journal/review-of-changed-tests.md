@@ -8,7 +8,7 @@ A model that wrote none of these changes read each against its predecessor. "Pla
 |---|---|---|---|
 | `TestDepositThatCannotBeReplacedDropsItsMember` | The agent's drop of a partner, which level 4 still needs | The old assertions run on a cluster that `Config.SupportedLevel` holds at level 4 | The wrong reason for the drop |
 | The checker's rule beyond 16 replacements | One omitted replacement excused any number of deposits | Each unnamed digest takes one omitted replacement. Which deposit that was, no status says. | The earlier rule |
-| `TestPagesSetAndFollowTerms` | It takes the label from the agent, so it passes if every mix of deposits is marked poor | `TestMixOfDepositsNeedsNoPartnerOnline` requires no mark, and other pages' tests require `Ready`. No test takes a full training's verdict through agents to the page. | Every partner is marked poor |
+| `TestPagesSetAndFollowTerms` | It takes the label from the agent, so it passes if every mix of deposits is marked poor | `TestMixOfDepositsNeedsNoPartnerOnline` requires no mark, and other pages' tests require `Ready`. [Two later tests](#three-doubts) take both verdicts to the page. | Every partner is marked poor |
 
 ## As strict as before
 
@@ -42,3 +42,34 @@ No test failed, at a load of 40 to 125 on 32 cores. The slow packages ran too se
 | The added and changed ones of `studio`, stopped for up to 1.9 s every 2 to 8 s | 12 each |
 | `studio`, `studio/web`, `studio/terms`, `cli` and the slow packages of `lab` | 1 to 3 |
 | `internal/model` without AVX-512, and its trainings without bfloat16 | 1 |
+
+## The 113 tests of 2f407166 whose names are gone
+
+Another model, which wrote none of the changes, matched each Go function with its successor by their bodies. No Python test lost its name. The fixtures' helpers were not compared.
+
+| Count | Outcome |
+|---|---|
+| 79 | Renamed, with the same body |
+| 21 | Renamed. They only gained `t.Parallel`, an assertion or an argument, or follow another rename or field. |
+| 5 | They assert a fix's new behavior, as exactly as the old one: a search for a whole number, an unfinished mix that keeps its deposit, a recovery without the partner, a deletion that a returning copy no longer hides, and the event `state_lost`. |
+| 2 | They run at feature level 4, where the bound of 16 replacements remains. |
+| 1 | The expected failure unrefused-agent is fixed, and `TestKnownBugHomeWithAReplacedKeyCannotWithdraw` has its rest. |
+| 1 | `TestOnlyALongAbsenceCausesEvents` is split between the lease's status and package `events`. |
+| 1 | `TestUnrecoverableGeneratorOfAnEarlierReleaseIsNotPending` reads the flag that replaced the text of earlier agents. |
+| 1 | `TestNewAuthorityNeedsANodeThatChecksTheRestore` is deleted with its check. Every node from 88e3997 on checks the restore, and no earlier one can run beside this release. |
+| 2 | The writers of two fixtures of 88e3997 are deleted. The fixtures and their tests remain. |
+
+None had to be restored.
+
+### Three doubts
+
+| Doubt | Result |
+|---|---|
+| No test took a verdict to the page | `TestPageShowsAMixOfFullTrainingsAsReady` trains in full, without the race detector. `TestDesignerSeesThatAPartnersStyleWasLearnedPoorly` plants the other verdict. |
+| The AVIF decoder's real memory is not measured under the race detector | It passes without it, so CI needs a run of the files whose build constraint is `!race`. |
+| fine-stripes and freehand-curves got harder examples | Sound. Their earlier examples failed before 8ff65ceb, and are now passing tests with the same limits. The new ones failed before too: 274 wrong pixels then and 87 now, and a flat tone both times. Of 21 stripes, only two with a period of 2 fail, as the known issue says. |
+
+## The scripts of earlier bugs on b98bf908
+
+All 13 scripts of unusual inputs passed, and 149 of the 161 scripts of bugs. None showed its bug. Twelve failed in their setup: nine expect an unconfirmed restriction to exit with 0, two wait for
+feature level 4, and one was already outdated.
