@@ -6,6 +6,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -14,7 +15,7 @@ import (
 
 func (a *Agent) openDecisions() (err error) {
 	a.decisions, err = decisions.OpenEnrolled(decisions.Config{
-		Store: a.records, Coordinator: a.config.newCoordinator(a.client), Logger: a.logger,
+		Store: a.records, Coordinator: a.config.newCoordinator(a.client), Logger: a.logger, IsRestoredCopy: backup.IsRestoredCopy(a.config.Home),
 		ListLiveMixes: func() []policy.LiveMix { return a.mixes.ListActiveMixes() },
 		ReloadAccess:  func() error { return a.localAPI.ReloadAccess() },
 		ConfirmLease:  a.config.Standby.Confirm,

@@ -56,9 +56,7 @@ func (s *homeScenario) changeStudio() {
 	switch kind := s.random.IntN(4); {
 	case kind == 0:
 		s.pairCount--
-		for _, side := range []string{"photos", "sketches"} {
-			require.NoError(s.t, os.Remove(filepath.Join(s.directory, side, fmt.Sprintf("%06d.png", s.pairCount))))
-		}
+		deletePair(s.t, s.directory, s.pairCount)
 		s.waitForPairs()
 	case kind == 1 || len(names) == 0:
 		name := fmt.Sprint("designer-", s.stepCount)
@@ -121,6 +119,16 @@ func (s *homeScenario) damageStandby() {
 	s.other.startRoles()
 }
 
+// recoverInCopy lets a home from before the standby's join report its scan of a moved pair beside the agent.
+func (s *homeScenario) recoverInCopy(archive []byte) {
+	renamePair(s.t, s.directory, 0, "moved.png")
+	s.active.waitForCommittedScan()
+	if len(s.removedKeys) == 0 { // A removal may have ended the copy's key.
+		require.NoError(s.t, s.active.reportFromRecoveryCopy(archive, s.directory))
+	}
+	s.active.waitForCommittedScan()
+}
+
 func (s *homeScenario) requireConfirmedState() {
 	s.active.waitForStandby()
 	s.waitForPairs()
@@ -156,12 +164,14 @@ func TestRandomRecoveriesOfRunningHomes(t *testing.T) {
 			s.active = startLaptop(studios[0])
 			s.active.createMix("first", "b")
 			s.active.requireFinalState("first", stateComplete)
+			loneArchive := s.active.writeStudioArchive()
 			s.joinStandby()
 			s.changeStudio()
 			s.requireConfirmedState()
 			archive, restoreCluster := s.active.writeStudioArchive(), backUpCluster(t, cluster)
 			steps := map[string]func(){
 				"handover": s.handOver, "promotion": s.promoteOutdatedStandby, "removal": s.replaceStandby, "damage": s.damageStandby,
+				"recovery in a copy": func() { s.recoverInCopy(loneArchive) },
 				"restore of the standby": func() {
 					s.stopStandby()
 					_, err := backup.RestoreArchive(bytes.NewReader(archive), s.other.config.Home)

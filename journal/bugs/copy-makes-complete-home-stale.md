@@ -6,8 +6,6 @@ Found by an independent tester (a model), and by the property test.
   widening, and an adopted pause outlasted the resume.
 - **Cause.** Adopted narrowings, precautions and scans were ordinary records. Once committed, the complete home lacked them. Until then, they followed every committed widening.
 - **Fix.** The home [orders them by itself](../restrictions.md#records-that-only-repeat-the-coordinator), at the position at which it has seen the coordinator's state. An adopted pause ends when the missing records arrive.
-- **Left.** A scan that does more than repeat the last shared pairs is still committed (`TestKnownBugScanOfACopyMakesTheCompleteHomeStale`).
-  Not committing it would trade this for a leak: the copy may be the studio's new home, and the returning one would deposit a pair that was deleted only there. The complete home could
-  skip such records safely if the commit point had a digest of all assignments, private ones included, and marked the automatic records. That was not built.
+- **Later.** A scan that does more than repeat the last shared pairs is still committed, and the complete home [skips it](recovery-makes-live-home-stale.md).
 - **Cost.** One more local record each time. Release 2f407166 ignores it and commits the restrictions, as it did before.
 - **Tests.** `TestRecoveryInACopyLeavesTheCompleteHomeCurrent`, `TestAdoptedRestrictionUndoesNoLaterDecision`, `TestAdoptedRestrictionReplacesOneThatARollbackHasLost`.

@@ -1,13 +1,11 @@
 package decisions
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
@@ -92,20 +90,4 @@ func TestJoinSharesAgainAfterAnUncommittedLeave(t *testing.T) {
 			require.True(t, sharing.GetRequiresApproval())
 		}
 	}
-}
-
-func TestKnownBugScanOfACopyMakesTheCompleteHomeStale(t *testing.T) {
-	t.Parallel()
-	coordinator, complete := startSharingHome(t)
-	copied := coordinator.openLog(complete.copyRecords())
-	complete.deletePair('x')
-	require.NoError(t, complete.admitPairs('z'))
-	copied.deletePair('x')
-	copied.requireConfirmation(t)
-	complete.requireConfirmation(t)
-	var violation error
-	if !complete.GetPolicy().IsCurrent() {
-		violation = errors.New("the complete home lacks the record of the copy's scan")
-	}
-	knownbug.ExpectFailure(t, "recovery-scan", violation)
 }

@@ -44,6 +44,8 @@ type Config struct {
 	ConfirmLease func(context.Context) error
 	// DefersRevocations is that of policy.Input.
 	DefersRevocations bool
+	// IsRestoredCopy is set in a home that may run only to recover an item from its backup.
+	IsRestoredCopy bool
 	// listForeignRevisions returns whether the studio has published a catalogue entry, and the styles whose revision in it this
 	// home has never had.
 	listForeignRevisions func(context.Context) (styles []string, isPublished bool, err error)

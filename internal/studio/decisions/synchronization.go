@@ -217,7 +217,7 @@ func (l *Log) Widen(ctx context.Context, build func(*policy.Policy) (*policypb.R
 	if err != nil || record == nil {
 		return err
 	}
-	record.Id, record.Kind = generateID(), policypb.Kind_KIND_WIDENING
+	record.Id, record.Kind = cmp.Or(record.GetId(), generateID()), policypb.Kind_KIND_WIDENING
 	request, err := current.CheckWidening(record)
 	if err = cmp.Or(err, checkWideningGuard(ctx, initial, current)); err == nil {
 		err = l.appendRecord(record.GetKind(), record, nil)

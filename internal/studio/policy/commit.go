@@ -44,7 +44,8 @@ func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
 }
 
 // buildReportedSharing returns the coordinator's consent after a report. A home that lacks records may lack a widening, so it applies
-// only its uncommitted ones.
+// only its uncommitted ones. A stale home's scan may take a style for a replaced one that the complete home has shared, so that only ends
+// the style's deposits.
 func (p *Policy) buildReportedSharing() *apiv1.Sharing {
 	enforced, limit := p.Point.GetSharing(), p.Sharing
 	if p.lacksRecords && !p.HasUncommitted(policypb.Kind_KIND_BASELINE) {
@@ -52,7 +53,7 @@ func (p *Policy) buildReportedSharing() *apiv1.Sharing {
 		for _, record := range p.uncommitted {
 			if record.GetKind() == policypb.Kind_KIND_JOIN {
 				limit = p.addSafeguards(applyRepeatedJoin(limit, record))
-			} else {
+			} else if p.IsCurrent() || !isAutomaticScan(record) {
 				limit = ApplySharing(limit, record)
 			}
 		}
@@ -175,7 +176,12 @@ func (p *Policy) ObservePoint(point *apiv1.CommitPoint, stamp func(*policypb.Rec
 	}
 	input := p.WithRecords(observed...)
 	input.Point, input.IsSynchronized = point, false
-	next, firstAdoptedIndex := Derive(input, p), len(observed)
+	next := Derive(input, p)
+	for _, skip := range next.BuildSkips(nil) {
+		observed = append(observed, stamp(skip))
+		next = Derive(next.WithRecords(skip), next)
+	}
+	firstAdoptedIndex := len(observed)
 	if restriction := buildNarrowing(next.Sharing, point.GetSharing()); restriction != nil {
 		observed = append(observed, stamp(restriction))
 	}

@@ -45,8 +45,7 @@ func (p *Policy) ListDecisions(request *apiv1.ListDecisionsRequest) *apiv1.ListD
 	if limit := int(request.GetLimit()); limit > 0 {
 		listed = listed[max(0, len(listed)-limit):]
 	}
-	isMissing := func(id uint64) bool { return p.Records[id] == nil }
-	response := &apiv1.ListDecisionsResponse{IsIncomplete: p.Point.GetLog().GetOmittedCount() > 0 || slices.ContainsFunc(p.orderedIDs, isMissing)}
+	response := &apiv1.ListDecisionsResponse{IsIncomplete: p.Point.GetLog().GetOmittedCount() > 0 || slices.ContainsFunc(p.orderedIDs, p.LacksRecord)}
 	for _, record := range listed {
 		state, isApplied := states[record.GetId()]
 		if !isApplied {

@@ -56,7 +56,7 @@ func (i Input) listOrderedIDs(isCommitted map[uint64]bool) []uint64 {
 func (p *Policy) isRepeatedScan(record *policypb.Record, before, after *membership.State) bool {
 	remainder := &policypb.Record{
 		Id: record.GetId(), Kind: record.GetKind(), Order: record.GetOrder(), UnixMs: record.GetUnixMs(), Summary: record.GetSummary(),
-		Membership: record.GetMembership(), WithdrawnStyles: record.GetWithdrawnStyles(),
+		Membership: record.GetMembership(), WithdrawnStyles: record.GetWithdrawnStyles(), ScanDigest: record.GetScanDigest(),
 	}
 	change := record.GetMembership()
 	if !proto.Equal(remainder, record) || change == nil || change.HoldsAdditions != nil {

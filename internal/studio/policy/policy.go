@@ -79,6 +79,8 @@ type Policy struct {
 	consents, cachedConsents []step
 	// lacksRecords is set if the home lacks a record of the commit point, even if the owner has confirmed every style since.
 	lacksRecords bool
+	// skippedScans is the result of indexSkippedScans.
+	skippedScans map[uint64][]byte
 	// staleness is nil in a current home.
 	staleness *staleness
 	// final is the result of applied, and committed that of the records before the uncommitted restrictions.
@@ -103,7 +105,7 @@ func Derive(input Input, previous *Policy) *Policy {
 	p := &Policy{
 		Input: input, Sharing: &apiv1.Sharing{}, mixes: map[string]mixDecision{}, pins: map[string]string{}, lastEarlierMixes: map[string]uint64{},
 	}
-	previous = cmp.Or(previous, &Policy{})
+	previous, p.skippedScans = cmp.Or(previous, &Policy{}), indexSkippedScans(input.Records)
 	log := input.Point.GetLog()
 	p.cachedConsents, p.lacksRecords = previous.consents, log.GetOmittedCount() > 0
 	isCommitted := make(map[uint64]bool, len(log.GetIds()))
@@ -120,10 +122,10 @@ func Derive(input Input, previous *Policy) *Policy {
 	p.orderedIDs = append(p.orderedIDs, input.listOrderedIDs(isCommitted)...)
 	for _, id := range p.orderedIDs {
 		isCommitted[id] = true
-		if record := input.Records[id]; record == nil {
+		if record := input.Records[id]; p.LacksRecord(id) {
 			p.lacksRecords = true
 			p.markStale(id)
-		} else if record.GetKind() != policypb.Kind_KIND_BASELINE {
+		} else if record != nil && record.GetKind() != policypb.Kind_KIND_BASELINE {
 			p.applyRecord(record, true)
 		}
 	}

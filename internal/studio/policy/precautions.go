@@ -86,7 +86,7 @@ func (p *Policy) listMissedReferences(name string) (missed []uint64) {
 }
 
 func (p *Policy) isObsoletePrecaution(record *policypb.Record) bool {
-	return len(record.GetAwaitedIds()) > 0 && !slices.ContainsFunc(record.GetAwaitedIds(), func(id uint64) bool { return p.Records[id] == nil })
+	return len(record.GetAwaitedIds()) > 0 && !slices.ContainsFunc(record.GetAwaitedIds(), p.LacksRecord)
 }
 
 // BuildHold returns the record that decides whether every new pair of a shared style needs a release.

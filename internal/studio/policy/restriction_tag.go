@@ -25,7 +25,7 @@ func (p *Policy) SumRestrictionIDs() (idSum uint64) {
 // FindLastMissingID returns the last ID of the commit point whose record the home lacks, or 0. That record may be a restriction.
 func (p *Policy) FindLastMissingID() uint64 {
 	for _, id := range slices.Backward(p.Point.GetLog().GetIds()) {
-		if p.Records[id] == nil {
+		if p.LacksRecord(id) {
 			return id
 		}
 	}

@@ -42,7 +42,7 @@ func (p *Policy) markStale(missingID uint64) {
 func (p *Policy) applyStaleness(record *policypb.Record, isCommitted bool) {
 	isOpenGap := false
 	for _, id := range record.GetGap().GetMissingIds() {
-		if p.Records[id] == nil {
+		if p.LacksRecord(id) {
 			p.markStale(id)
 			isOpenGap = true
 		}

@@ -54,6 +54,7 @@ type assignment struct {
 // ownerCommand is the zero value for a periodic scan.
 type ownerCommand struct {
 	membership.Command
+	// summary is empty unless the scan applies a command.
 	author, summary string
 	// allowsPartialScan lets the files that await a long hashing count as unreadable, so that they delay no restriction.
 	allowsPartialScan bool
@@ -109,9 +110,21 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		}
 	}
 	s.reportRestrictionEvents(scan, decision, base.Membership)
+	getScanDigest := sync.OnceValue(scan.ComputeDigest)
+	identifyRecord := func(record *policypb.Record) *policypb.Record {
+		if record.ScanDigest = getScanDigest(); command.summary == "" {
+			record.Id = s.config.Decisions.GenerateScanID(record.GetScanDigest())
+		}
+		return record
+	}
 	if decision.Restriction != nil {
-		if err := s.config.Decisions.Restrict(restriction); err != nil {
+		if err := s.config.Decisions.Restrict(identifyRecord(restriction)); err != nil {
 			return nil, err
+		}
+	}
+	if !s.config.Decisions.GetPolicy().IsCurrent() {
+		if err := s.config.Decisions.SkipRepeatedScans(getScanDigest()); err != nil {
+			s.config.Logger.Warn("cannot store that this home has repeated another home's scan", "error", err)
 		}
 	}
 	snapshot := &Snapshot{
@@ -124,10 +137,10 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 		var admissionErr error
 		if change := decision.Widenings[style.Name]; change != nil {
 			admitted := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, nil}
-			admissionErr = s.commitAdmission(ctx, base, admitted, restriction, &policypb.Record{
+			admissionErr = s.commitAdmission(ctx, base, admitted, restriction, identifyRecord(&policypb.Record{
 				Kind: policypb.Kind_KIND_WIDENING, Author: command.author, Membership: change,
 				Summary: "added " + formatPairCount(countOutcomes(decision.Verdicts[style.Name], membership.Admitted)) + " to " + policy.DescribeStyle(style.Name),
-			})
+			}))
 			s.reportAdmissions()
 		}
 		report := styleReport{&scan.Styles[index], decision.Verdicts[style.Name], s.config.Decisions.GetPolicy().Membership, admissionErr}

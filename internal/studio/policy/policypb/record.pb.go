@@ -138,7 +138,7 @@ func (AccessKind) EnumDescriptor() ([]byte, []int) {
 // Record is one immutable entry of a studio's decision log.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random and permanent.
+	// Random or a result of policy.DeriveScanID, and permanent.
 	Id   uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind Kind   `protobuf:"varint,2,opt,name=kind,proto3,enum=sketchmix.studio.policy.Kind" json:"kind,omitempty"`
 	// Orders uncommitted records: the time in microseconds, but more than that of any record that the writer had.
@@ -174,7 +174,11 @@ type Record struct {
 	// and ignores this field.
 	OfflineUseWithExceptions *OfflineUseDecision `protobuf:"bytes,50,opt,name=offline_use_with_exceptions,json=offlineUseWithExceptions,proto3" json:"offline_use_with_exceptions,omitempty"`
 	// Only in a local record.
-	Insertion     *Insertion `protobuf:"bytes,51,opt,name=insertion,proto3" json:"insertion,omitempty"`
+	Insertion *Insertion `protobuf:"bytes,51,opt,name=insertion,proto3" json:"insertion,omitempty"`
+	// The membership.Scan.ComputeDigest of the scan that has caused the record, or from which the records of skipped_ids come.
+	ScanDigest []byte `protobuf:"bytes,52,opt,name=scan_digest,json=scanDigest,proto3" json:"scan_digest,omitempty"`
+	// Only in a local record: another home's automatic records, which this home does not need because it has made the same scan.
+	SkippedIds    []uint64 `protobuf:"fixed64,53,rep,packed,name=skipped_ids,json=skippedIds,proto3" json:"skipped_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +384,20 @@ func (x *Record) GetOfflineUseWithExceptions() *OfflineUseDecision {
 func (x *Record) GetInsertion() *Insertion {
 	if x != nil {
 		return x.Insertion
+	}
+	return nil
+}
+
+func (x *Record) GetScanDigest() []byte {
+	if x != nil {
+		return x.ScanDigest
+	}
+	return nil
+}
+
+func (x *Record) GetSkippedIds() []uint64 {
+	if x != nil {
+		return x.SkippedIds
 	}
 	return nil
 }
@@ -915,7 +933,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\x80\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xc2\n" +
 	"\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
@@ -947,7 +965,11 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\vawaited_ids\x18+ \x03(\x06R\n" +
 	"awaitedIds\x12j\n" +
 	"\x1boffline_use_with_exceptions\x182 \x01(\v2+.sketchmix.studio.policy.OfflineUseDecisionR\x18offlineUseWithExceptions\x12@\n" +
-	"\tinsertion\x183 \x01(\v2\".sketchmix.studio.policy.InsertionR\tinsertionB\x1b\n" +
+	"\tinsertion\x183 \x01(\v2\".sketchmix.studio.policy.InsertionR\tinsertion\x12\x1f\n" +
+	"\vscan_digest\x184 \x01(\fR\n" +
+	"scanDigest\x12\x1f\n" +
+	"\vskipped_ids\x185 \x03(\x06R\n" +
+	"skippedIdsB\x1b\n" +
 	"\x19_forbids_private_requests\"u\n" +
 	"\tInsertion\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1d\n" +
