@@ -46,7 +46,7 @@ once it has seen two directories of the other home. Otherwise `standby list` wou
 | Replace the directory ID at each start | A copy of a running home still passes. |
 | **A second file that changes each second, and is intact if its modification and change times are equal** | It needs such times, which NTFS updates lazily. |
 
-Only the last was built.
+The last was built first. [A sequence that the standby publishes every 4 s](bugs/standby-image-takes-over.md) followed.
 
 ## Reads beside a standby that is out of sync
 

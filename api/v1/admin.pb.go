@@ -451,8 +451,10 @@ type StudioHistory struct {
 	HeldStyles []*HeldStyle `protobuf:"bytes,8,rep,name=held_styles,json=heldStyles,proto3" json:"held_styles,omitempty"`
 	// Present if the last join is that of a standby which has removed the first home: join_unix_ms before all such joins.
 	EnrollmentUnixMs *int64 `protobuf:"varint,9,opt,name=enrollment_unix_ms,json=enrollmentUnixMs,proto3,oneof" json:"enrollment_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From feature level 5. As in AgentLease, oldest first.
+	RemovedHomeKeys [][]byte `protobuf:"bytes,10,rep,name=removed_home_keys,json=removedHomeKeys,proto3" json:"removed_home_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StudioHistory) Reset() {
@@ -546,6 +548,13 @@ func (x *StudioHistory) GetEnrollmentUnixMs() int64 {
 		return *x.EnrollmentUnixMs
 	}
 	return 0
+}
+
+func (x *StudioHistory) GetRemovedHomeKeys() [][]byte {
+	if x != nil {
+		return x.RemovedHomeKeys
+	}
+	return nil
 }
 
 // NodeAddressChange gives a member of the replicated membership other addresses.
@@ -2797,7 +2806,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
 	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\x124\n" +
-	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\xe8\x03\n" +
+	"\x16has_replaced_authority\x18\x06 \x01(\bR\x14hasReplacedAuthority\"\x94\x04\n" +
 	"\rStudioHistory\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
 	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2810,7 +2819,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"isReported\x128\n" +
 	"\vheld_styles\x18\b \x03(\v2\x17.sketchmix.v1.HeldStyleR\n" +
 	"heldStyles\x121\n" +
-	"\x12enrollment_unix_ms\x18\t \x01(\x03H\x01R\x10enrollmentUnixMs\x88\x01\x01B\x1a\n" +
+	"\x12enrollment_unix_ms\x18\t \x01(\x03H\x01R\x10enrollmentUnixMs\x88\x01\x01\x12*\n" +
+	"\x11removed_home_keys\x18\n" +
+	" \x03(\fR\x0fremovedHomeKeysB\x1a\n" +
 	"\x18_removed_key_fingerprintB\x15\n" +
 	"\x13_enrollment_unix_ms\"m\n" +
 	"\x11NodeAddressChange\x12-\n" +

@@ -32,6 +32,16 @@ func (h *StudioHome) IsSameDirectory(other *StudioHome) bool {
 	return h != nil && bytes.Equal(h.KeyFingerprint, other.GetKeyFingerprint()) && h.DirectoryId == other.GetDirectoryId()
 }
 
+// IsSynchronizedStandby reports whether home is the synchronized directory, and no earlier image of it.
+func (l *AgentLease) IsSynchronizedStandby(home *StudioHome) bool {
+	return l.GetIsSynchronized() && l.GetStandby().IsSameDirectory(home) && home.WriteSequence >= l.GetStandby().WriteSequence
+}
+
+// HasRemovedKey reports whether keyFingerprint is in RemovedHomeKeys.
+func (l *AgentLease) HasRemovedKey(keyFingerprint []byte) bool {
+	return slices.ContainsFunc(l.GetRemovedHomeKeys(), func(removed []byte) bool { return bytes.Equal(removed, keyFingerprint) })
+}
+
 // ApplyUpdate returns the lease after request, or a refusal. The caller has checked the generation and the counter, and has set
 // request.Caller.KeyFingerprint. The result shares no memory with its arguments, and its IsExpired is undefined.
 func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, error) {
@@ -54,14 +64,15 @@ func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, erro
 	isPermitted := isActing
 	switch request.GetAction() {
 	case LeaseAction_LEASE_ACTION_UNSPECIFIED:
-		isPermitted = true
+		if isPermitted = true; l.IsSynchronized && l.GetStandby().IsSameDirectory(caller) {
+			next.IsSynchronized, stored.WriteSequence = l.IsSynchronizedStandby(caller), max(stored.WriteSequence, caller.WriteSequence)
+		}
 	case LeaseAction_LEASE_ACTION_ACQUIRE:
 		isPermitted = !l.AwaitsReports && l.GetHolder().IsSameDirectory(caller) && request.Instance != 0 &&
 			(l.IsExpired || slices.Contains(request.Predecessors, l.Instance))
 		next.Instance = request.Instance
 	case LeaseAction_LEASE_ACTION_TAKE_OVER, LeaseAction_LEASE_ACTION_PROMOTE:
-		isPermitted = l.IsExpired && (request.Action == LeaseAction_LEASE_ACTION_PROMOTE ||
-			l.IsSynchronized && l.GetStandby().IsSameDirectory(caller))
+		isPermitted = l.IsExpired && (request.Action == LeaseAction_LEASE_ACTION_PROMOTE || l.IsSynchronizedStandby(caller))
 		stored.DirectoryId, stored.Report = caller.DirectoryId, caller.Report
 		next.LacksReports = l.LacksReports || l.AwaitsReports
 		next.setHolder(index)

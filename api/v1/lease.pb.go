@@ -122,9 +122,11 @@ type AgentLease struct {
 	// Set only by GetLease: the client addresses of all nodes, which a standby learns from no session.
 	NodeAddresses []string `protobuf:"bytes,9,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
 	// A home was promoted while the lease awaited reports, and no standby has been synchronized since. Feature level 5.
-	LacksReports  bool `protobuf:"varint,10,opt,name=lacks_reports,json=lacksReports,proto3" json:"lacks_reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksReports bool `protobuf:"varint,10,opt,name=lacks_reports,json=lacksReports,proto3" json:"lacks_reports,omitempty"`
+	// Set only in a response: the keys of the studio's latest removed homes, which no update adds again. Feature level 5.
+	RemovedHomeKeys [][]byte `protobuf:"bytes,11,rep,name=removed_home_keys,json=removedHomeKeys,proto3" json:"removed_home_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AgentLease) Reset() {
@@ -227,6 +229,13 @@ func (x *AgentLease) GetLacksReports() bool {
 	return false
 }
 
+func (x *AgentLease) GetRemovedHomeKeys() [][]byte {
+	if x != nil {
+		return x.RemovedHomeKeys
+	}
+	return nil
+}
+
 // StudioHome is one of a studio's two homes.
 type StudioHome struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +247,10 @@ type StudioHome struct {
 	WorkerAddresses []string `protobuf:"bytes,4,rep,name=worker_addresses,json=workerAddresses,proto3" json:"worker_addresses,omitempty"`
 	PageAddresses   []string `protobuf:"bytes,5,rep,name=page_addresses,json=pageAddresses,proto3" json:"page_addresses,omitempty"`
 	// Present if the home has reported since AgentLease.awaits_reports was set.
-	Report        *LeaseReport `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	Report *LeaseReport `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	// A synchronized standby raises it after it has stored writes. A caller with a lower one has been restored from an image of that
+	// directory, so it cannot take over, and its update marks it as out of sync. Feature level 5.
+	WriteSequence uint64 `protobuf:"varint,7,opt,name=write_sequence,json=writeSequence,proto3" json:"write_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +325,13 @@ func (x *StudioHome) GetReport() *LeaseReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *StudioHome) GetWriteSequence() uint64 {
+	if x != nil {
+		return x.WriteSequence
+	}
+	return 0
 }
 
 // LeaseReport is the latest lease that a home has stored.
@@ -515,7 +534,7 @@ var File_api_v1_lease_proto protoreflect.FileDescriptor
 
 const file_api_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/lease.proto\x12\fsketchmix.v1\"\xf0\x02\n" +
+	"\x12api/v1/lease.proto\x12\fsketchmix.v1\"\x9c\x03\n" +
 	"\n" +
 	"AgentLease\x12\x1e\n" +
 	"\n" +
@@ -531,7 +550,8 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"is_expired\x18\b \x01(\bR\tisExpired\x12%\n" +
 	"\x0enode_addresses\x18\t \x03(\tR\rnodeAddresses\x12#\n" +
 	"\rlacks_reports\x18\n" +
-	" \x01(\bR\flacksReports\"\xf1\x01\n" +
+	" \x01(\bR\flacksReports\x12*\n" +
+	"\x11removed_home_keys\x18\v \x03(\fR\x0fremovedHomeKeys\"\x98\x02\n" +
 	"\n" +
 	"StudioHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
@@ -539,7 +559,8 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\fdirectory_id\x18\x03 \x01(\x06R\vdirectoryId\x12)\n" +
 	"\x10worker_addresses\x18\x04 \x03(\tR\x0fworkerAddresses\x12%\n" +
 	"\x0epage_addresses\x18\x05 \x03(\tR\rpageAddresses\x121\n" +
-	"\x06report\x18\x06 \x01(\v2\x19.sketchmix.v1.LeaseReportR\x06report\"t\n" +
+	"\x06report\x18\x06 \x01(\v2\x19.sketchmix.v1.LeaseReportR\x06report\x12%\n" +
+	"\x0ewrite_sequence\x18\a \x01(\x04R\rwriteSequence\"t\n" +
 	"\vLeaseReport\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1b\n" +
 	"\tis_holder\x18\x02 \x01(\bR\bisHolder\x12.\n" +

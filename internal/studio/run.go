@@ -162,6 +162,7 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 			forwarding.Go(func() { forwarder.ForwardRequests(ctx, config, baseURL) })
 			return follower.Follow(ctx, httpClient, baseURL, followerID)
 		},
+		GetWriteCount: follower.GetWriteCount,
 		ListAddresses: func() (workerAddresses, pageAddresses []string) {
 			return standby.ListAddresses(r.config.WorkerListenAddress), r.config.gateway.ListLANAddresses()
 		},

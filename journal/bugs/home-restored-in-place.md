@@ -11,6 +11,6 @@ no longer equals the change time, and the next start takes a new directory ID. T
 
 **Cost.** One truncation per second, without an fsync, in a home with a standby.
 
-**Open.** Windows has no such check. A tool that compares contents and keeps no times is not noticed, nor is a disk image (`TestDiskImageOfAStandbyDoesNotTakeOver`).
+**Later.** This misses Windows, a tool that keeps no times, and a disk image. [A sequence in the lease](standby-image-takes-over.md) covers those in a standby.
 
 **Test.** `TestRestoreInPlaceChangesTheDirectoryID`.

@@ -13,6 +13,7 @@ from removing the current standby.
 
 **Cost.** `identity/lease.json` has one more field, which 2f407166 ignores. A lease that comes from a roster or from the peer's promotion has no usable counter,
 so an original then keeps its stored homes. That is wrong for an original of 2f407166 that slept while its promoted copy replaced the standby, if it
-connects before that copy and the new standby. Waiting for the peer's report would instead stop every studio whose removed home is gone.
+connects before that copy and the new standby. Waiting for the peer's report would instead stop every studio whose removed home is gone. Rosters now
+[list the removed keys](outdated-home-revives-removed-standby.md).
 
 **Tests.** `TestStandbyThatThePreviousReleaseHasReplacedStaysRemoved`, `TestOutdatedHomeOfThePreviousReleaseKeepsALaterStandby`.

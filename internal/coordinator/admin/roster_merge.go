@@ -95,7 +95,7 @@ func findRemovedKey(heads []*apiv1.Roster, studioID string) []byte {
 	return latest.GetRemovedKeyFingerprint()
 }
 
-// uniteStyleHolders returns histories by studio ID, in which only the style holders are set.
+// uniteStyleHolders returns histories by studio ID, in which only the style holders and the keys of removed homes are set.
 func uniteStyleHolders(rosters []*apiv1.Roster) map[string]*apiv1.StudioHistory {
 	united := new(apiv1.Roster)
 	for _, roster := range rosters {
@@ -103,6 +103,7 @@ func uniteStyleHolders(rosters []*apiv1.Roster) map[string]*apiv1.StudioHistory 
 			merged := united.GetOrAddHistory(studioID)
 			merged.StyleHolders = sortUnique(merged.StyleHolders, history.GetStyleHolders())
 			merged.HeldStyles = state.UniteHeldStyles(merged.HeldStyles, history.GetHeldStyles())
+			merged.RemovedHomeKeys = state.UniteRemovedHomeKeys(merged.RemovedHomeKeys, history.GetRemovedHomeKeys())
 		}
 	}
 	return united.Histories

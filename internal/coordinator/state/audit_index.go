@@ -27,6 +27,7 @@ type AuditIndex struct {
 type auditedStudio struct {
 	removalUnixMs, joinUnixMs int64
 	keyFingerprints           [][]byte
+	removedHomeKeys           [][]byte
 	// enrollmentUnixMs is StudioHistory.enrollment_unix_ms.
 	enrollmentUnixMs *int64
 	// isFirstKeyRemoved is set from the removal of the first home until the JOIN of its successor, which is the next event.
@@ -62,7 +63,7 @@ func (x *AuditIndex) addEventLocked(event *apiv1.AuditEvent) {
 		x.studios[event.Subject] = subject
 	case apiv1.AuditAction_AUDIT_ACTION_JOIN:
 		joined := auditedStudio{removalUnixMs: subject.removalUnixMs, keyFingerprints: append(subject.keyFingerprints, event.KeyFingerprint)}
-		if event.UnixMs != x.restoreUnixMs {
+		if joined.removedHomeKeys = subject.removedHomeKeys; event.UnixMs != x.restoreUnixMs {
 			joined.joinUnixMs = event.UnixMs
 		}
 		if subject.isFirstKeyRemoved {
@@ -70,6 +71,7 @@ func (x *AuditIndex) addEventLocked(event *apiv1.AuditEvent) {
 		}
 		x.studios[event.Subject] = joined
 	case apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY:
+		subject.removedHomeKeys = UniteRemovedHomeKeys(subject.removedHomeKeys, [][]byte{event.KeyFingerprint})
 		keyCount := len(subject.keyFingerprints)
 		subject.isFirstKeyRemoved = keyCount > 0 && bytes.Equal(subject.keyFingerprints[keyCount-1], event.KeyFingerprint)
 		x.studios[event.Subject] = subject
@@ -151,6 +153,11 @@ func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster
 		history.KeyFingerprints = slices.Clone(audited.keyFingerprints)
 	}
 	for _, member := range roster.Studios {
+		// Below feature level 5, only the audit events have recorded a removal.
+		removedKeys := UniteRemovedHomeKeys(studios[member.Id].removedHomeKeys, machine.studios[member.Id].RemovedHomeKeys)
+		if len(removedKeys) > 0 && machine.HasLevel5() {
+			roster.GetOrAddHistory(member.Id).RemovedHomeKeys = removedKeys
+		}
 		if member.IsRemoved { // The field is present even if it is empty.
 			roster.GetOrAddHistory(member.Id).RemovedKeyFingerprint = append([]byte{}, machine.studios[member.Id].RemovedKeyFingerprint...)
 		}

@@ -18,7 +18,8 @@ const (
 	// noInstance fences every process of a studio whose lease is not held. An agent's instance is odd.
 	noInstance = 2
 
-	maxLeaseUpdateBytes = 4096
+	maxLeaseUpdateBytes    = 4096
+	maxRemovedHomeKeyCount = 32
 	// maxReportedCounter leaves room for more updates than a lease can get, so that its counter never wraps.
 	maxReportedCounter = 1 << 62
 )
@@ -34,6 +35,9 @@ func (m *Machine) GetLease(studioID string) (*apiv1.AgentLease, error) {
 	}
 	lease := cmp.Or(owner.Lease.CloneVT(), new(apiv1.AgentLease))
 	lease.Generation, lease.Instance = m.globals.Generation, owner.Instance
+	for _, removedKey := range owner.RemovedHomeKeys {
+		lease.RemovedHomeKeys = append(lease.RemovedHomeKeys, bytes.Clone(removedKey))
+	}
 	lease.IsExpired = owner.Instance == 0 || m.globals.NowMs-owner.LastHeardMs >= uint64(LeaseDuration.Milliseconds())
 	return lease, nil
 }
@@ -92,16 +96,15 @@ func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseReque
 		}
 	} else if request.Action == apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES {
 		return apiv1.NewInvalidRequest("action is %d, which is unknown", request.Action) // A node of 2f407166 has proposed it.
-	} else if request.Action == apiv1.LeaseAction_LEASE_ACTION_REPORT {
-		request = request.CloneVT()
-		request.Standby = nil
+	} else {
+		request = omitLevel5Fields(request)
 	}
 	next, err := base.ApplyUpdate(request)
 	if err != nil {
 		return err
 	}
 	owner.Instance = next.Instance
-	next.Generation, next.Instance, next.IsExpired = 0, 0, false
+	next.Generation, next.Instance, next.IsExpired, next.RemovedHomeKeys = 0, 0, false, nil
 	owner.Lease, next.LacksReports = next, next.LacksReports && t.HasLevel5()
 	if request.Action == apiv1.LeaseAction_LEASE_ACTION_ACQUIRE {
 		t.recordContact(owner)
@@ -111,6 +114,37 @@ func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseReque
 	t.rekeyedStudios = append(t.rekeyedStudios, owner.Studio.Id)
 	result.Lease, err = t.GetLease(owner.Studio.Id)
 	return err
+}
+
+// omitLevel5Fields returns request as a node of 2f407166 reads it.
+func omitLevel5Fields(request *apiv1.UpdateLeaseRequest) *apiv1.UpdateLeaseRequest {
+	request = request.CloneVT()
+	if request.Caller.WriteSequence = 0; request.Action == apiv1.LeaseAction_LEASE_ACTION_REPORT {
+		request.Standby = nil
+	} else if request.Standby != nil {
+		request.Standby.WriteSequence = 0
+	}
+	return request
+}
+
+// UniteRemovedHomeKeys returns the last maxRemovedHomeKeyCount of the distinct keys in lists.
+func UniteRemovedHomeKeys(lists ...[][]byte) (united [][]byte) {
+	isListed := map[string]bool{}
+	for _, removedKey := range slices.Concat(lists...) {
+		if !isListed[string(removedKey)] {
+			isListed[string(removedKey)], united = true, append(united, bytes.Clone(removedKey))
+		}
+	}
+	return united[max(0, len(united)-maxRemovedHomeKeyCount):]
+}
+
+// adoptRemovedHomeKeys keeps the removals of a lost history. Only a roster of feature level 5 has such keys.
+func (t *transaction) adoptRemovedHomeKeys(studioID string, removedKeys [][]byte) {
+	if owner := t.studios[studioID]; owner != nil && len(removedKeys) > 0 {
+		t.raiseLevelAtOnce(5)
+		owner.RemovedHomeKeys = UniteRemovedHomeKeys(owner.RemovedHomeKeys, removedKeys)
+		t.markStudioDirty(owner)
+	}
 }
 
 // recordChangeOfHomes follows an update of base.
@@ -138,13 +172,16 @@ func (t *transaction) recordChangeOfHomes(owner *studio, base *apiv1.AgentLease,
 // recordHomeRemoval makes remainingKey the studio's first key.
 func (t *transaction) recordHomeRemoval(owner *studio, remainingKey, removedKey []byte) {
 	t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY, owner, removedKey)
+	if t.HasLevel5() {
+		owner.RemovedHomeKeys = UniteRemovedHomeKeys(owner.RemovedHomeKeys, [][]byte{removedKey})
+	}
 	if !bytes.Equal(remainingKey, owner.Studio.KeyFingerprint) {
 		owner.Studio.KeyFingerprint = remainingKey
 		t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_JOIN, owner, remainingKey) // Rosters order a studio's keys by its joins.
 	}
 }
 
-// checkLeaseValues refuses a counter that could wrap, and a new key that is malformed or in use.
+// checkLeaseValues refuses a counter that could wrap, and a new key that is malformed, removed or in use.
 func (m *Machine) checkLeaseValues(owner *studio, request *apiv1.UpdateLeaseRequest) error {
 	counter := max(request.Caller.Report.GetCounter(), request.Standby.GetReport().GetCounter())
 	if limit := max(maxReportedCounter, owner.Lease.GetCounter()); counter > limit {
@@ -157,6 +194,9 @@ func (m *Machine) checkLeaseValues(owner *studio, request *apiv1.UpdateLeaseRequ
 	added := request.Standby.KeyFingerprint
 	if len(added) != sha256.Size {
 		return apiv1.NewInvalidRequest("standby.key_fingerprint has %d bytes and must have %d", len(added), sha256.Size)
+	}
+	if slices.ContainsFunc(owner.RemovedHomeKeys, func(removed []byte) bool { return bytes.Equal(removed, added) }) {
+		return apiv1.NewInvalidRequest("standby.key_fingerprint is that of a removed home")
 	}
 	for _, member := range m.studios {
 		if slices.ContainsFunc(member.listKeys(), func(enrolled []byte) bool { return bytes.Equal(enrolled, added) }) {

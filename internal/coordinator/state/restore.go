@@ -106,6 +106,7 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 		t.recordError(t.updateRestoredStudio(latest))
 		if isMerged {
 			t.setRemovedKey(latest.Id, roster.Histories[latest.Id].GetRemovedKeyFingerprint())
+			t.adoptRemovedHomeKeys(latest.Id, roster.Histories[latest.Id].GetRemovedHomeKeys())
 			t.recordError(t.adoptCommittedLog(t.studios[latest.Id], roster.Histories[latest.Id].GetCommittedLog()))
 		}
 		if isMerged && t.hasLevel2() && !latest.IsRemoved {

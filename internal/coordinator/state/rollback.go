@@ -42,9 +42,10 @@ func BuildLostHistory(request *apiv1.StartRecoveryRequest, committed *apiv1.Rost
 		}
 	}
 	for _, studioID := range slices.Sorted(maps.Keys(request.GetStyleHolders())) {
-		if history := request.StyleHolders[studioID]; len(history.GetStyleHolders())+len(history.GetHeldStyles()) > 0 {
-			lost.StyleHolders = append(lost.StyleHolders,
-				&statepb.LostStyleHolders{Studio: studioID, Holders: history.StyleHolders, HeldStyles: history.HeldStyles})
+		if history := request.StyleHolders[studioID]; len(history.GetStyleHolders())+len(history.GetHeldStyles())+len(history.GetRemovedHomeKeys()) > 0 {
+			lost.StyleHolders = append(lost.StyleHolders, &statepb.LostStyleHolders{
+				Studio: studioID, Holders: history.StyleHolders, HeldStyles: history.HeldStyles, RemovedHomeKeys: history.RemovedHomeKeys,
+			})
 		}
 		if log := request.StyleHolders[studioID].GetCommittedLog(); log != nil {
 			lost.CommittedLogs = append(lost.CommittedLogs, &statepb.LostCommittedLog{Studio: studioID, Log: log})
@@ -107,6 +108,7 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	for _, member := range lost.GetStyleHolders() {
 		t.addStyleHolders(member.Studio, member.Holders)
 		t.addHeldStyles(member.Studio, member.HeldStyles)
+		t.adoptRemovedHomeKeys(member.Studio, member.RemovedHomeKeys)
 	}
 	for _, latest := range lost.GetCommittedLogs() {
 		// Without its first commit, an old copy of the studio's home would be admitted, and could upload what was withdrawn since.

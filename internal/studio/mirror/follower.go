@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +44,8 @@ type FollowerConfig struct {
 type Follower struct {
 	replica *replica
 	pin     Pin
+	// writeCount is the number of items that Follow has received.
+	writeCount atomic.Uint64
 }
 
 // getFollowerMarkerPath returns the file that exists from the time that a home follows until it has taken over.
@@ -60,7 +63,7 @@ func OpenFollower(config FollowerConfig) (*Follower, error) {
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	follower := &Follower{newReplica(config.Home, tables, database), config.Credentials}
+	follower := &Follower{replica: newReplica(config.Home, tables, database), pin: config.Credentials}
 	// A crash as the agent may have left a reservation, which only this home knows of.
 	traffic := ledger.New(database, func() uint64 { return 0 })
 	if err := errors.Join(account.TrackOwnerToken(config.Home, tables), deleteRemovedFiles(config.Home, tables, tables.ListRecords()),
@@ -73,6 +76,9 @@ func OpenFollower(config FollowerConfig) (*Follower, error) {
 
 // GetRecords returns the home's tables, which the caller only reads.
 func (f *Follower) GetRecords() *records.Store { return f.replica.tables }
+
+// GetWriteCount returns the number of items that Follow has received.
+func (f *Follower) GetWriteCount() uint64 { return f.writeCount.Load() }
 
 // WatchHome is HomeGuard.WatchHome.
 func (f *Follower) WatchHome(ctx context.Context) error { return f.replica.guard.WatchHome(ctx) }
@@ -175,6 +181,7 @@ func (f *Follower) listDifferences(bucketDigests []uint64) (*mirrorpb.Response, 
 
 // writeItems stores the items of each collection before those of the next, so that a crash leaves none without what it depends on.
 func (f *Follower) writeItems(items []*mirrorpb.Item) error {
+	defer f.writeCount.Add(uint64(len(items)))
 	var itemsByCollection [collectionCount][]*mirrorpb.Item
 	for _, item := range items {
 		itemsByCollection[item.GetCollection()] = append(itemsByCollection[item.GetCollection()], item)

@@ -75,6 +75,7 @@ func (h *Home) describeSelf() *apiv1.StudioHome {
 	defer h.mutex.Unlock()
 	self := &apiv1.StudioHome{
 		KeyFingerprint: h.keyFingerprint, DirectoryId: h.directoryID, WorkerAddresses: h.workerAddresses, PageAddresses: h.pageAddresses,
+		WriteSequence: h.file.WriteSequence,
 		Report: &apiv1.LeaseReport{
 			Counter: h.file.Report.GetCounter(), IsHolder: h.file.Report.GetIsHolder(), HolderDirectoryId: h.file.HolderDirectoryID,
 		},
@@ -154,7 +155,7 @@ func (h *Home) updateLease(
 // homes have reported, the candidate may also have taken over in a lost history.
 func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 	previous, stored := h.getFile(), lease.CloneVT()
-	stored.Instance, stored.IsExpired = 0, false
+	stored.Instance, stored.IsExpired, stored.RemovedHomeKeys = 0, false, nil
 	for _, home := range stored.Homes {
 		if index := previous.Lease.FindHome(home.KeyFingerprint); index >= 0 { // A roster has no names.
 			home.Name = cmp.Or(home.Name, previous.Lease.Homes[index].Name)
@@ -182,6 +183,9 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 			file.RemovedKeys = append(slices.Clip(file.RemovedKeys), peer.KeyFingerprint)
 		}
 		file.Lease, file.CandidateID = stored, candidateID
+		if index := lease.FindHome(h.keyFingerprint); index >= 0 && !(lease.IsSynchronized && lease.GetStandby().IsSameDirectory(self)) {
+			file.WriteSequence = max(file.WriteSequence, lease.Homes[index].WriteSequence) // An admission follows a comparison of the content.
+		}
 		if peer := file.getPeer(); peer == nil {
 			file.PeerDirectoryID, file.HasPeerCopies = 0, false
 		} else if peer.DirectoryId != 0 && !lease.AwaitsReports {

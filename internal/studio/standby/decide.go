@@ -51,7 +51,7 @@ func (f leaseFile) isReportDue(index int) bool {
 // isComplete reports whether the directory of self has every confirmed write.
 func isComplete(lease *apiv1.AgentLease, self *apiv1.StudioHome) bool {
 	return !lease.GetAwaitsReports() &&
-		(lease.GetHolder().IsSameDirectory(self) || lease.GetIsSynchronized() && lease.GetStandby().IsSameDirectory(self))
+		(lease.GetHolder().IsSameDirectory(self) || lease.IsSynchronizedStandby(self))
 }
 
 // decideAgentUpdate returns the next update of an agent whose process is instances[0], or nil.
@@ -72,6 +72,8 @@ func decideAgentUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, instance
 func decideStandbyUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, isCopy bool) *apiv1.UpdateLeaseRequest {
 	standby := lease.GetStandby()
 	switch {
+	case lease.IsSynchronized && standby.IsSameDirectory(self) && !lease.IsSynchronizedStandby(self):
+		return &apiv1.UpdateLeaseRequest{} // It marks this image as out of sync, until the agent has admitted it again.
 	case isCopy, lease.FindHome(self.KeyFingerprint) != int(1-lease.HolderIndex), lease.IsSynchronized && !standby.IsSameDirectory(self):
 		return nil // A copy must not take its original's addresses.
 	case lease.IsSynchronized && lease.IsExpired:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ func decideNothing(*apiv1.AgentLease) *apiv1.UpdateLeaseRequest { return nil }
 type Standby struct {
 	// Follow copies the directory of holder, and no copy of it, until the connection fails. It acknowledges nothing after it has returned.
 	Follow func(ctx context.Context, holder *apiv1.StudioHome, followerID string) error
+	// GetWriteCount returns the number of writes that Follow has stored.
+	GetWriteCount func() uint64
 	// ListAddresses returns those at which this home's agent will listen.
 	ListAddresses func() (workerAddresses, pageAddresses []string)
 }
@@ -58,11 +61,23 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 	disconnectTime.Store(new(time.Now()))
 	follower.Go(func() { h.runFollowLoop(ctx, standby, &disconnectTime) })
 	var lastProblem string
+	publishedWriteCount := uint64(math.MaxUint64) // An earlier process may have published none of its last writes.
 	for ctx.Err() == nil {
 		h.setAddresses(standby.ListAddresses())
+		writeCount, isRaised := standby.GetWriteCount(), false
 		lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
-			return decideStandbyUpdate(lease, h.describeSelf(), h.getFile().DirectoryID != h.directoryID)
+			request := decideStandbyUpdate(lease, h.describeSelf(), h.getFile().DirectoryID != h.directoryID)
+			if request == nil && writeCount != publishedWriteCount && lease.IsSynchronizedStandby(h.describeSelf()) {
+				// The coordinator can then tell this directory from each earlier image of it. A takeover reports a failing disk.
+				if isRaised = h.updateFile(func(file *leaseFile) { file.WriteSequence++ }) == nil; isRaised {
+					return &apiv1.UpdateLeaseRequest{}
+				}
+			}
+			return request
 		})
+		if isRaised && err == nil {
+			publishedWriteCount = writeCount
+		}
 		if h.GetRole() != RoleStandby || h.IsDetached() {
 			return
 		}

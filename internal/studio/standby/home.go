@@ -50,6 +50,8 @@ type leaseFile struct {
 	HolderDirectoryID uint64             `json:"holder_directory_id,omitempty"`
 	// CandidateID is the standby's directory that the coordinator may list as synchronized, or 0. It is stored before that update is sent.
 	CandidateID uint64 `json:"candidate_id,omitempty"`
+	// WriteSequence is StudioHome.write_sequence. It is stored before that update is sent.
+	WriteSequence uint64 `json:"write_sequence,omitempty"`
 	// PeerDirectoryID is the other home's latest listed directory. HasPeerCopies is set once that has changed.
 	PeerDirectoryID uint64 `json:"peer_directory_id,omitempty"`
 	HasPeerCopies   bool   `json:"has_peer_copies,omitempty"`

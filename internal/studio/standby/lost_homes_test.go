@@ -48,7 +48,7 @@ func TestAgentActsAfterItsSuccessorHasFailedWithoutAWrite(t *testing.T) {
 		laptop.stop(true)
 		successor := newHome(desk.key, desk.directoryID, desk.file, desk)
 		successor.config, successor.writeFile = desk.home.config, func(leaseFile) error { return nil }
-		successor.RunStandbyLoop(s.t.Context(), Standby{Follow: desk.followAgent, ListAddresses: listNoAddresses})
+		successor.RunStandbyLoop(s.t.Context(), Standby{Follow: desk.followAgent, GetWriteCount: desk.countWrites, ListAddresses: listNoAddresses})
 		require.Equal(s.t, RoleAgent, successor.GetRole())
 		successor.BeginTerm(s.t.Context(), Agent{Instances: []uint64{3}, ListAddresses: listNoAddresses})
 		successor.EndTerm(true)
@@ -147,7 +147,9 @@ func TestOutdatedHomeOfThePreviousReleaseKeepsALaterStandby(t *testing.T) {
 	}
 }
 
-func TestKnownBugOutdatedHomeOfThePreviousReleaseRevivesAStandbyAfterARosterRestore(t *testing.T) {
+// reviveReplacedStandby reports whether an original that has slept while its copy removed the standby adds that standby again, after a
+// restore from a roster. With hasRemovedKeys, the roster is of feature level 5.
+func reviveReplacedStandby(t *testing.T, isReplaced, hasRemovedKeys bool) (isRevived bool) {
 	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
 		outdated := getLocked(s, laptop.copyDirectoryLocked)
 		added := laptop.replaceStandby()
@@ -155,13 +157,33 @@ func TestKnownBugOutdatedHomeOfThePreviousReleaseRevivesAStandbyAfterARosterRest
 		added.stop(false)
 		desk.stop(false)
 		outdated.file.UnrecordedCounter, outdated.file.DirectoryID = nil, outdated.directoryID // an original, as stored by 2f407166
-		s.runLocked(func() { s.confirmed = nil; s.restoreLeaseLocked(newRosterLease(laptop, added)) })
+		s.runLocked(func() {
+			restored := new(apiv1.AgentLease)
+			if s.confirmed = nil; isReplaced {
+				restored = newRosterLease(laptop, added)
+			}
+			if s.restoreLeaseLocked(restored); hasRemovedKeys {
+				s.removedKeys = [][]byte{desk.key}
+			}
+		})
 		outdated.startProcess()
 		time.Sleep(time.Minute)
-		var violation error
-		if getLocked(s, desk.isEnrolledLocked) {
-			violation = errors.New("the removed standby has replaced its successor")
-		}
-		knownbug.ExpectFailure(s.t, "roster-standby", violation)
+		isRevived = getLocked(s, desk.isEnrolledLocked)
+		require.Equal(s.t, isReplaced && !isRevived, getLocked(s, added.isEnrolledLocked))
 	})
+	return isRevived
+}
+
+func TestOutdatedHomeRevivesNoStandbyThatARosterListsAsRemoved(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		t.Run(fmt.Sprint(isReplaced), func(t *testing.T) { require.False(t, reviveReplacedStandby(t, isReplaced, true)) })
+	}
+}
+
+func TestKnownBugOutdatedHomeRevivesAStandbyAfterARestoreFromARosterOfThePreviousRelease(t *testing.T) {
+	var violation error
+	if reviveReplacedStandby(t, true, false) {
+		violation = errors.New("the removed standby has replaced its successor")
+	}
+	knownbug.ExpectFailure(t, "roster-standby", violation)
 }

@@ -39,15 +39,15 @@ func (f leaseFile) hasUnrecordedRemoval(lease *apiv1.AgentLease, index int, isOr
 }
 
 // lacksStoredChange reports whether lease has lost a change of the studio's homes. A copy repeats no addition, because its original
-// may have removed that standby since.
+// may have removed that standby since. No home repeats the addition of one that the coordinator lists as removed.
 func (h *Home) lacksStoredChange(lease *apiv1.AgentLease) bool {
 	file := h.getFile()
-	isOriginal := file.DirectoryID == h.directoryID
+	isOriginal, isPeerRemoved := file.DirectoryID == h.directoryID, lease.HasRemovedKey(file.getPeer().GetKeyFingerprint())
 	if index := lease.FindHome(h.keyFingerprint); index >= 0 {
 		return (lease.AwaitsReports || lease.LacksReports) &&
-			(file.hasRemovedKey(lease.Homes[1-index].KeyFingerprint) || file.hasUnrecordedRemoval(lease, index, isOriginal))
+			(file.hasRemovedKey(lease.Homes[1-index].KeyFingerprint) || !isPeerRemoved && file.hasUnrecordedRemoval(lease, index, isOriginal))
 	}
-	return file.Lease.HasStandby() && lease.Generation != file.Lease.Generation && isOriginal
+	return file.Lease.HasStandby() && lease.Generation != file.Lease.Generation && isOriginal && !isPeerRemoved
 }
 
 // repeatStoredChange requires exchange. It returns the first lease that has the stored homes.
@@ -56,9 +56,13 @@ func (h *Home) repeatStoredChange(ctx context.Context, lease *apiv1.AgentLease) 
 		current.isActing.Store(false)
 		current.confirmationTime.Store(nil)
 	}
+	peer := h.GetPeer()
+	if lease.HasRemovedKey(peer.GetKeyFingerprint()) {
+		peer = nil
+	}
 	return h.coordinator.UpdateLease(ctx, &apiv1.UpdateLeaseRequest{
 		Generation: lease.Generation, Counter: lease.Counter, Caller: h.describeSelf(),
-		Action: apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES, Standby: h.GetPeer(),
+		Action: apiv1.LeaseAction_LEASE_ACTION_REPEAT_HOMES, Standby: peer,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -226,15 +227,35 @@ func TestOutdatedOriginalDoesNotHideTheTakeoverOfItsCopy(t *testing.T) {
 	}
 }
 
+// restoreImageOfStandby stops both homes, and starts the standby from a disk image that is imageAge old.
+func restoreImageOfStandby(laptop, desk *machine, imageAge time.Duration) {
+	time.Sleep(2*followerPollInterval + time.Second)
+	var file leaseFile
+	var writes map[uint64]bool
+	desk.runLocked(func() { file, writes = desk.file, maps.Clone(desk.writes) })
+	require.NotZero(desk.t, desk.countWritesDuring(imageAge))
+	desk.stop(false)
+	laptop.stop(false)
+	desk.runLocked(func() { desk.file, desk.writes = file, writes })
+	desk.startProcess()
+}
+
 func TestDiskImageOfAStandbyDoesNotTakeOver(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
-		image := getLocked(s, desk.copyDirectoryLocked)
-		image.directoryID = desk.directoryID
-		require.NotZero(s.t, s.countWritesDuring(time.Minute))
-		desk.stop(false)
+		restoreImageOfStandby(laptop, desk, followerPollInterval+time.Second)
+		require.Zero(s.t, s.countWritesDuring(time.Minute))
+		require.Contains(s.t, desk.home.ExplainMissingAgent(s.t.Context()), "may lack confirmed changes")
+		s.healMachines()
 		laptop.stop(false)
-		s.runLocked(func() { s.confirmed = nil }) // The simulation would report the loss itself.
-		image.startProcess()
+		desk.waitForOwnWrite()
+	})
+}
+
+func TestKnownBugDiskImageAfterTheLastWriteSequenceTakesOver(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		s.runLocked(func() { desk.isOffline = true }) // It publishes no later write_sequence.
+		restoreImageOfStandby(laptop, desk, 2*time.Second)
+		s.runLocked(func() { s.confirmed, desk.isOffline = nil, false }) // The simulation would report the loss itself.
 		var violation error
 		if s.countWritesDuring(time.Minute) > 0 {
 			violation = errors.New("the image has taken over without the later writes")
@@ -271,4 +292,35 @@ func TestHolderReportsOnceItsCandidateFollowsAgain(t *testing.T) {
 		s.waitUntil(time.Minute, "both homes report", func() bool { return !s.lease.AwaitsReports })
 		laptop.waitForOwnWrite()
 	})
+}
+
+func TestRandomFaultsAndDiskImagesLoseNoConfirmedWrite(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runSimulation(t, seed, func(s *simulation, _, _ *machine) {
+				for range 4 {
+					images := map[*machine]machine{}
+					s.runLocked(func() {
+						for _, imaged := range s.machines {
+							images[imaged] = machine{file: imaged.file, writes: maps.Clone(imaged.writes)}
+						}
+						s.hasFaults = true
+					})
+					for range 8 {
+						s.injectFault(true)
+						time.Sleep(6 * time.Second)
+					}
+					s.stopMachines() // It waits for the delayed messages.
+					for imaged, image := range images {
+						if listed := s.getLease().GetStandby(); listed.DirectoryId == imaged.directoryID && listed.WriteSequence > image.file.WriteSequence {
+							s.runLocked(func() { imaged.file, imaged.writes = image.file, image.writes })
+							imaged.startProcess()
+							time.Sleep(30 * time.Second)
+						}
+					}
+					s.healMachines()
+				}
+			})
+		})
+	}
 }

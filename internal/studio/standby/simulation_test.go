@@ -36,7 +36,9 @@ type simulation struct {
 	lease             *apiv1.AgentLease
 	history           []*apiv1.AgentLease
 	// loneKey is the studio's key while its lease has no homes.
-	loneKey       []byte
+	loneKey []byte
+	// removedKeys outlasts a rollback, as in a restore with a roster. Only a test adds to it.
+	removedKeys   [][]byte
 	lastHeardTime time.Time
 	machines      []*machine
 	lastNumber    uint64
@@ -157,6 +159,7 @@ func (m *machine) isEnrolledLocked() bool {
 
 func (s *simulation) readLeaseLocked() *apiv1.AgentLease {
 	lease := s.lease.CloneVT()
+	lease.RemovedHomeKeys = s.removedKeys
 	lease.IsExpired = lease.Instance == 0 || time.Since(s.lastHeardTime) >= simulatedLeaseDuration
 	return lease
 }
@@ -243,7 +246,9 @@ func (m *machine) startProcess() {
 				err := m.runAgent(ctx, home)
 				home.EndTerm(err == nil && killCtx.Err() == nil)
 			case RoleStandby:
-				home.RunStandbyLoop(ctx, Standby{Follow: m.followAgent, ListAddresses: func() (_, _ []string) { return m.workerAddresses, nil }})
+				home.RunStandbyLoop(ctx, Standby{
+					Follow: m.followAgent, GetWriteCount: m.countWrites, ListAddresses: func() (_, _ []string) { return m.workerAddresses, nil },
+				})
 			default:
 				_ = home.Report(ctx)
 			}
@@ -259,6 +264,10 @@ func (m *machine) startProcess() {
 		process.Wait()
 		m.stop = nil
 	}
+}
+
+func (m *machine) countWrites() uint64 {
+	return getLocked(m.simulation, func() uint64 { return uint64(len(m.writes)) })
 }
 
 func listNoAddresses() (_, _ []string) { return nil, nil }

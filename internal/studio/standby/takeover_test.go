@@ -166,13 +166,16 @@ func TestOnlyALongAbsenceIsOutOfSyncForAMinute(t *testing.T) {
 
 func TestRestartLeavesTheStandbyInSync(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
-		updateCount := getLocked(s, func() int { return len(s.history) })
+		countUpdates := func() int { // Each value of write_sequence has an update of its own.
+			return len(s.history) - int(s.lease.GetStandby().WriteSequence)
+		}
+		updateCount := getLocked(s, countUpdates)
 		for _, restarted := range []*machine{laptop, desk} {
 			restarted.stop(false)
 			restarted.startProcess()
 			time.Sleep(time.Minute)
 		}
-		require.Len(s.t, getLocked(s, func() []*apiv1.AgentLease { return s.history }), updateCount+1, "only the new agent's acquisition")
+		require.Equal(s.t, updateCount+1, getLocked(s, countUpdates), "only the new agent's acquisition")
 	})
 }
 
@@ -271,6 +274,7 @@ func TestOfflineCopyOfTheAgentEndsRequests(t *testing.T) {
 			ctx, cancel := context.WithTimeout(s.t.Context(), 2*callTimeout)
 			home.RunStandbyLoop(ctx, Standby{
 				Follow: func(context.Context, *apiv1.StudioHome, string) error { return errUnreachable }, ListAddresses: listNoAddresses,
+				GetWriteCount: copied.countWrites,
 			})
 			cancel()
 			require.Equal(s.t, expected, strings.Contains(home.ExplainMissingAgent(s.t.Context()), "is a copy or a backup"))

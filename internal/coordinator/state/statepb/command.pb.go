@@ -1178,12 +1178,14 @@ func (x *CommittedVersion) GetVersion() uint32 {
 
 // LostStyleHolders are the requesters that have received a head of studio, as far as the administrator's home has seen.
 type LostStyleHolders struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
-	Holders       []string               `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
-	HeldStyles    []*v1.HeldStyle        `protobuf:"bytes,3,rep,name=held_styles,json=heldStyles,proto3" json:"held_styles,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Studio     string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	Holders    []string               `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	HeldStyles []*v1.HeldStyle        `protobuf:"bytes,3,rep,name=held_styles,json=heldStyles,proto3" json:"held_styles,omitempty"`
+	// As in sketchmix.v1.StudioHistory.
+	RemovedHomeKeys [][]byte `protobuf:"bytes,4,rep,name=removed_home_keys,json=removedHomeKeys,proto3" json:"removed_home_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LostStyleHolders) Reset() {
@@ -1233,6 +1235,13 @@ func (x *LostStyleHolders) GetHolders() []string {
 func (x *LostStyleHolders) GetHeldStyles() []*v1.HeldStyle {
 	if x != nil {
 		return x.HeldStyles
+	}
+	return nil
+}
+
+func (x *LostStyleHolders) GetRemovedHomeKeys() [][]byte {
+	if x != nil {
+		return x.RemovedHomeKeys
 	}
 	return nil
 }
@@ -2221,12 +2230,13 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x1d\n" +
 	"\aversion\x18\x02 \x01(\rH\x00R\aversion\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"~\n" +
+	"\b_version\"\xaa\x01\n" +
 	"\x10LostStyleHolders\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x18\n" +
 	"\aholders\x18\x02 \x03(\tR\aholders\x128\n" +
 	"\vheld_styles\x18\x03 \x03(\v2\x17.sketchmix.v1.HeldStyleR\n" +
-	"heldStyles\"\x97\x01\n" +
+	"heldStyles\x12*\n" +
+	"\x11removed_home_keys\x18\x04 \x03(\fR\x0fremovedHomeKeys\"\x97\x01\n" +
 	"\vLostRemoval\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12;\n" +

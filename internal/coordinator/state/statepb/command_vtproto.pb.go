@@ -587,6 +587,15 @@ func (m *LostStyleHolders) CloneVT() *LostStyleHolders {
 		}
 		r.HeldStyles = tmpContainer
 	}
+	if rhs := m.RemovedHomeKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RemovedHomeKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2223,6 +2232,15 @@ func (m *LostStyleHolders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RemovedHomeKeys) > 0 {
+		for iNdEx := len(m.RemovedHomeKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedHomeKeys[iNdEx])
+			copy(dAtA[i:], m.RemovedHomeKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedHomeKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.HeldStyles) > 0 {
 		for iNdEx := len(m.HeldStyles) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.HeldStyles[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3682,6 +3700,12 @@ func (m *LostStyleHolders) SizeVT() (n int) {
 	if len(m.HeldStyles) > 0 {
 		for _, e := range m.HeldStyles {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedHomeKeys) > 0 {
+		for _, b := range m.RemovedHomeKeys {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -6825,6 +6849,38 @@ func (m *LostStyleHolders) UnmarshalVT(dAtA []byte) error {
 			if err := m.HeldStyles[len(m.HeldStyles)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedHomeKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedHomeKeys = append(m.RemovedHomeKeys, make([]byte, postIndex-iNdEx))
+			copy(m.RemovedHomeKeys[len(m.RemovedHomeKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11475,6 +11531,37 @@ func (m *LostStyleHolders) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.HeldStyles[len(m.HeldStyles)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedHomeKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedHomeKeys = append(m.RemovedHomeKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

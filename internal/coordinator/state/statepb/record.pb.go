@@ -467,8 +467,10 @@ type StudioRecord struct {
 	Inviter *string `protobuf:"bytes,171,opt,name=inviter,proto3,oneof" json:"inviter,omitempty"`
 	// Its deposits have outlasted a recovery, and serve nothing until its next complete report. Feature level 5.
 	AreDepositsSuspended bool `protobuf:"varint,180,opt,name=are_deposits_suspended,json=areDepositsSuspended,proto3" json:"are_deposits_suspended,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// See AgentLease.removed_home_keys.
+	RemovedHomeKeys [][]byte `protobuf:"bytes,230,rep,name=removed_home_keys,json=removedHomeKeys,proto3" json:"removed_home_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -667,6 +669,13 @@ func (x *StudioRecord) GetAreDepositsSuspended() bool {
 		return x.AreDepositsSuspended
 	}
 	return false
+}
+
+func (x *StudioRecord) GetRemovedHomeKeys() [][]byte {
+	if x != nil {
+		return x.RemovedHomeKeys
+	}
+	return nil
 }
 
 type MixRecord struct {
@@ -1456,7 +1465,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xe8\b\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\x95\t\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1484,7 +1493,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x10ended_key_number\x18\x96\x01 \x01(\x04R\x0eendedKeyNumber\x12/\n" +
 	"\x13earlier_token_count\x18\xaa\x01 \x01(\x04R\x11earlierTokenCount\x12\x1e\n" +
 	"\ainviter\x18\xab\x01 \x01(\tH\x00R\ainviter\x88\x01\x01\x125\n" +
-	"\x16are_deposits_suspended\x18\xb4\x01 \x01(\bR\x14areDepositsSuspendedB\n" +
+	"\x16are_deposits_suspended\x18\xb4\x01 \x01(\bR\x14areDepositsSuspended\x12+\n" +
+	"\x11removed_home_keys\x18\xe6\x01 \x03(\fR\x0fremovedHomeKeysB\n" +
 	"\n" +
 	"\b_inviterJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
 	"\tMixRecord\x12)\n" +

@@ -192,6 +192,15 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 		tmpVal := *rhs
 		r.Inviter = &tmpVal
 	}
+	if rhs := m.RemovedHomeKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RemovedHomeKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -826,6 +835,17 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RemovedHomeKeys) > 0 {
+		for iNdEx := len(m.RemovedHomeKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedHomeKeys[iNdEx])
+			copy(dAtA[i:], m.RemovedHomeKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedHomeKeys[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.AreDepositsSuspended {
 		i--
@@ -1951,6 +1971,12 @@ func (m *StudioRecord) SizeVT() (n int) {
 	}
 	if m.AreDepositsSuspended {
 		n += 3
+	}
+	if len(m.RemovedHomeKeys) > 0 {
+		for _, b := range m.RemovedHomeKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3764,6 +3790,38 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AreDepositsSuspended = bool(v != 0)
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedHomeKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedHomeKeys = append(m.RemovedHomeKeys, make([]byte, postIndex-iNdEx))
+			copy(m.RemovedHomeKeys[len(m.RemovedHomeKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7107,6 +7165,37 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AreDepositsSuspended = bool(v != 0)
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedHomeKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedHomeKeys = append(m.RemovedHomeKeys, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

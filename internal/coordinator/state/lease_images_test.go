@@ -1,0 +1,53 @@
+package state_test
+
+import (
+	"bytes"
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+)
+
+func TestStandbyWithALowerWriteSequenceIsOutOfSync(t *testing.T) {
+	const addressAction = apiv1.LeaseAction_LEASE_ACTION_UNSPECIFIED
+	f := newLeaseFixture(t)
+	f.desk.WriteSequence = 2
+	require.Zero(t, f.requireApplied(f.newUpdate(f.desk, 0, addressAction)).Lease.GetStandby().WriteSequence, "feature level 4")
+	f.requireApplied(newRaiseLevel(5))
+	require.True(t, f.requireApplied(f.newUpdate(f.desk, 0, addressAction)).Lease.IsSynchronized)
+
+	copied := &apiv1.StudioHome{KeyFingerprint: f.desk.KeyFingerprint, DirectoryId: 21}
+	require.True(t, f.requireApplied(f.newUpdate(copied, 0, addressAction)).Lease.IsSynchronized)
+	f.expireLease()
+	f.reloadMachine()
+	f.desk.WriteSequence = 1
+	f.requireRefused(f.newUpdate(f.desk, 0, takeOverAction), leaseForbidden)
+	require.False(t, f.requireApplied(f.newUpdate(f.desk, 0, addressAction)).Lease.IsSynchronized)
+	require.EqualValues(t, 2, f.getLease().GetStandby().WriteSequence)
+}
+
+func TestRosterKeepsTheKeyOfARemovedHomeRemoved(t *testing.T) {
+	for _, isRecovery := range []bool{false, true} {
+		f := newLeaseFixture(t)
+		earlier := maps.Clone(f.store)
+		f.requireApplied(f.newUpdate(f.laptop, 1, removeAction))
+		f.desk.KeyFingerprint = bytes.Repeat([]byte{1}, 32)
+		f.requireApplied(f.newUpdate(f.laptop, 1, apiv1.LeaseAction_LEASE_ACTION_ADD_STANDBY))
+		f.requireApplied(f.newUpdate(f.laptop, 1, removeAction))
+		f.requireApplied(newRaiseLevel(5))
+		if roster := f.readRoster(); isRecovery {
+			request := &apiv1.StartRecoveryRequest{StandbyRosters: []*apiv1.Roster{roster}, StyleHolders: roster.Histories}
+			f.store = earlier
+			f.reloadMachine()
+			f.requireApplied(newRollbackTick(state.BuildLostHistory(request, f.readRoster())))
+		} else {
+			f.restoreBackup(earlier)
+		}
+		require.True(t, f.getLease().HasRemovedKey(f.desk.KeyFingerprint))
+		require.Len(t, f.readRoster().Histories["a"].GetRemovedHomeKeys(), 2)
+		f.requireRefused(f.newUpdate(f.laptop, 0, repeatAction), leaseInvalid)
+	}
+}

@@ -1,0 +1,24 @@
+# A standby that was restored from a disk image took over without later changes (standby-image)
+
+Found by an independent tester (a model), and left open by [the fix of a restore in place](home-restored-in-place.md).
+
+**How it showed.** The agent and its standby stopped, the standby's disk was reverted, and it took over without a confirmed account.
+
+**Cause.** An image has its original's directory ID, and nothing at the coordinator changed with the standby's content.
+
+**Fix.** A synchronized standby raises `write_sequence` in its lease file, and then at the coordinator: after its start, and at each poll (4 s) that follows a stored write. The coordinator refuses
+a takeover with a lower value, and any update with one marks the standby as out of sync. The agent then admits it again after the usual comparison. This needs no file times, so it also covers Windows
+and tools that keep none.
+
+| Rejected by reasoning | Why |
+|---|---|
+| A log entry before each confirmation | It is exact only while the coordinator is reachable, and an agent must confirm with either link. |
+| A restarted standby takes over only after it has met its agent | After a power loss of both, with only the standby back, every studio would need `promote`. A snapshot with memory would still pass. |
+| The agent publishes a digest of the content | The standby's digest differs during every transfer, so a crash of the agent would usually need `promote`. |
+
+**Cost.** Feature level 5. At most one log entry and two fsyncs of the lease file per 4 s in a standby that receives writes. This was not timed.
+
+**Limit.** An image from after the last published value still passes, if the agent fails before the standby has been absent for 5 s. The coordinator and the image then have the same state
+as in a history without the later writes, in which the takeover is promised (`TestKnownBugDiskImageAfterTheLastWriteSequenceTakesOver`).
+
+**Tests.** `TestDiskImageOfAStandbyDoesNotTakeOver`, `TestRandomFaultsAndDiskImagesLoseNoConfirmedWrite`, `TestStandbyWithALowerWriteSequenceIsOutOfSync`.
