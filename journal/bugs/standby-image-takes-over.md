@@ -16,7 +16,8 @@ and tools that keep none.
 | A restarted standby takes over only after it has met its agent | After a power loss of both, with only the standby back, every studio would need `promote`. A snapshot with memory would still pass. |
 | The agent publishes a digest of the content | The standby's digest differs during every transfer, so a crash of the agent would usually need `promote`. |
 
-**Cost.** Feature level 5. At most one log entry and two fsyncs of the lease file per 4 s in a standby that receives writes. This was not timed.
+**Cost.** Feature level 5. One log entry and two writes of the lease file per poll of a standby that receives writes. This was not timed. The changed timing exposed a race, in which a write
+that had waited for one directory marked its admitted copy as out of sync (`TestOutdatedOriginalDoesNotHideTheTakeoverOfItsCopy`). Each attempt now reads the candidate again.
 
 **Limit.** An image from after the last published value still passes, if the agent fails before the standby has been absent for 5 s. The coordinator and the image then have the same state
 as in a history without the later writes, in which the takeover is promised (`TestKnownBugDiskImageAfterTheLastWriteSequenceTakesOver`).

@@ -1,6 +1,7 @@
 package compute
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
@@ -21,7 +23,7 @@ func (e *Engine) admitTrainers(next http.Handler) http.Handler {
 			next.ServeHTTP(writer, request)
 			return
 		}
-		writer.Header().Set(workerport.StandbyHeader, strings.Join(e.listStandbyAddresses(), " "))
+		writer.Header().Set(workerport.StandbyHeader, e.waitForStandbyAddresses(request))
 		switch ctx := request.Context(); {
 		case e.config.IsCutOff != nil && e.config.IsCutOff():
 			_ = errorWriter.Write(writer, request, newCutOffError())
@@ -32,12 +34,25 @@ func (e *Engine) admitTrainers(next http.Handler) http.Handler {
 			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable,
 				errors.New("the agent has not confirmed this worker's permission with the coordinator yet")))
 		default:
-			if request.Method == http.MethodPost { // A relay polls with HEAD also without a trainer.
+			if request.Method == http.MethodPost { // Every worker polls with HEAD.
 				e.trainerCallTimes.Store(string(workerport.GetKeyFingerprint(ctx)), time.Now())
 			}
 			next.ServeHTTP(writer, request.WithContext(workerport.WithoutWorker(ctx)))
 		}
 	})
+}
+
+// waitForStandbyAddresses returns the value of workerport.StandbyHeader, after the wait that workerport.KnownStandbyHeader asks for.
+func (e *Engine) waitForStandbyAddresses(request *http.Request) string {
+	const checkInterval = 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(request.Context(), workerport.AddressPollTimeout)
+	defer cancel()
+	for known := request.Header.Values(workerport.KnownStandbyHeader); ; {
+		addresses := strings.Join(e.listStandbyAddresses(), " ")
+		if len(known) == 0 || known[0] != addresses || e.config.IsCutOff != nil && e.config.IsCutOff() || clock.Sleep(ctx, checkInterval) != nil {
+			return addresses
+		}
+	}
 }
 
 // relaysTrainer reports whether a trainer has called through the worker recently. An idle trainer calls once per lease.PollTimeout.

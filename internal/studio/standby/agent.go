@@ -254,7 +254,8 @@ func (h *Home) Confirm(ctx context.Context) error {
 }
 
 func (h *Home) confirmWrites(ctx context.Context, current *term, candidateID uint64) error {
-	for deadline := time.Now().Add(reconnectTimeout); ; {
+	// Each attempt reads the candidate again, so that a wait for an earlier one does not end the admission of its replacement.
+	for deadline := time.Now().Add(reconnectTimeout); ; candidateID = h.getFile().CandidateID {
 		if followerID := current.findFollower(ctx); followerID != 0 && (candidateID == 0 || candidateID == followerID) {
 			return nil
 		} else if current.isCutOff.Load() { // RunAgentLoop keeps trying, so that a client can turn to the other home at once.

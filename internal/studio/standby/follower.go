@@ -59,7 +59,11 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 	defer cancel()
 	var disconnectTime atomic.Pointer[time.Time]
 	disconnectTime.Store(new(time.Now()))
-	follower.Go(func() { h.runFollowLoop(ctx, standby, &disconnectTime) })
+	startFollowing := sync.OnceFunc(func() { follower.Go(func() { h.runFollowLoop(ctx, standby, &disconnectTime) }) })
+	// New addresses precede the first connection, so that the agent reads them with the admission, and its workers learn them in time.
+	if h.getFile().Lease.GetIsSynchronized() {
+		startFollowing()
+	}
 	var lastProblem string
 	publishedWriteCount := uint64(math.MaxUint64) // An earlier process may have published none of its last writes.
 	for ctx.Err() == nil {
@@ -81,6 +85,7 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 		if h.GetRole() != RoleStandby || h.IsDetached() {
 			return
 		}
+		startFollowing()
 		if problem := h.explainStandby(lease, err); problem != lastProblem && ctx.Err() == nil {
 			if lastProblem = problem; problem != "" {
 				h.config.Logger.Warn(problem)

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -19,13 +18,9 @@ import (
 
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
-
-// addressPollInterval separates a relay's requests for the standby's addresses, which it needs also while no trainer calls.
-const addressPollInterval = 5 * time.Second
 
 var errTokenRevoked = errors.New("the agent refuses this worker: its token is revoked")
 
@@ -54,7 +49,7 @@ func RunRelay(ctx context.Context, config Config, directory string) error {
 	var poller sync.WaitGroup
 	defer poller.Wait()
 	defer cancel(nil)
-	poller.Go(func() { pollStandbyAddresses(ctx, transport, dialer) })
+	poller.Go(func() { watchStandbyAddresses(ctx, transport) })
 	server := &http.Server{Handler: routeTrainers(token, newAgentProxy(transport, config.Logger, cancel)), ReadHeaderTimeout: time.Minute}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	config.Logger.Info("trainers can attach; set SKETCHMIX_HOME to the directory", "directory", directory)
@@ -64,17 +59,6 @@ func RunRelay(ctx context.Context, config Config, directory string) error {
 		return errTokenRevoked
 	}
 	return nil
-}
-
-func pollStandbyAddresses(ctx context.Context, transport *agentTransport, dialer *agentDialer) {
-	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, addressPollInterval) {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodHead, "https://agent/", nil) // The URL is valid.
-		request.Header.Set(workerport.TrainerHeader, "1")
-		if response, err := transport.RoundTrip(request); err == nil {
-			dialer.learnAddresses(strings.Fields(response.Header.Get(workerport.StandbyHeader)))
-			_ = response.Body.Close()
-		}
-	}
 }
 
 // routeTrainers admits only those who can read the published token, because every user of the machine reaches a loopback port.

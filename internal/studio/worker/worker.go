@@ -82,6 +82,10 @@ func Run(ctx context.Context, config Config) error {
 		runOnThread = config.WrapRunner(runOnThread)
 	}
 	w.slots = executor.NewSlots(config.SlotCount, runOnThread)
+	group.Go(func() error {
+		watchStandbyAddresses(ctx, w.transport)
+		return nil
+	})
 	for index := range config.SlotCount {
 		group.Go(func() error { return w.runSlot(ctx, index) })
 	}
