@@ -2667,7 +2667,7 @@ var File_api_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
+	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x15api/v1/lost_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
 	"\x0eSessionRequest\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.sketchmix.v1.HelloR\x05hello\x12.\n" +
 	"\auploads\x18\x02 \x03(\v2\x14.sketchmix.v1.UploadR\auploads\x12(\n" +
@@ -2861,7 +2861,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x13ReportAgentResponse\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x85\x14\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xbf\x15\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -2894,7 +2894,9 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\tReportUse\x12\x1e.sketchmix.v1.ReportUseRequest\x1a\x1f.sketchmix.v1.ReportUseResponse\x12V\n" +
 	"\x0eGetReportedUse\x12\x1e.sketchmix.v1.ReportUseRequest\x1a$.sketchmix.v1.GetReportedUseResponse\x12R\n" +
 	"\vListCredits\x12 .sketchmix.v1.ListCreditsRequest\x1a!.sketchmix.v1.ListCreditsResponse\x12g\n" +
-	"\x12ListRevokedHolders\x12'.sketchmix.v1.ListRevokedHoldersRequest\x1a(.sketchmix.v1.ListRevokedHoldersResponse\x12O\n" +
+	"\x12ListRevokedHolders\x12'.sketchmix.v1.ListRevokedHoldersRequest\x1a(.sketchmix.v1.ListRevokedHoldersResponse\x12^\n" +
+	"\x0fReportLostMixes\x12$.sketchmix.v1.ReportLostMixesRequest\x1a%.sketchmix.v1.ReportLostMixesResponse\x12X\n" +
+	"\rListLostMixes\x12\".sketchmix.v1.ListLostMixesRequest\x1a#.sketchmix.v1.ListLostMixesResponse\x12O\n" +
 	"\n" +
 	"SetProfile\x12\x1f.sketchmix.v1.SetProfileRequest\x1a .sketchmix.v1.SetProfileResponse\x12O\n" +
 	"\n" +
@@ -2984,15 +2986,19 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*ReportUseRequest)(nil),           // 65: sketchmix.v1.ReportUseRequest
 	(*ListCreditsRequest)(nil),         // 66: sketchmix.v1.ListCreditsRequest
 	(*ListRevokedHoldersRequest)(nil),  // 67: sketchmix.v1.ListRevokedHoldersRequest
-	(*CommitPoint)(nil),                // 68: sketchmix.v1.CommitPoint
-	(*AgentLease)(nil),                 // 69: sketchmix.v1.AgentLease
-	(*AddDepositKeysResponse)(nil),     // 70: sketchmix.v1.AddDepositKeysResponse
-	(*ListDepositsResponse)(nil),       // 71: sketchmix.v1.ListDepositsResponse
-	(*CheckOriginsResponse)(nil),       // 72: sketchmix.v1.CheckOriginsResponse
-	(*ReportUseResponse)(nil),          // 73: sketchmix.v1.ReportUseResponse
-	(*GetReportedUseResponse)(nil),     // 74: sketchmix.v1.GetReportedUseResponse
-	(*ListCreditsResponse)(nil),        // 75: sketchmix.v1.ListCreditsResponse
-	(*ListRevokedHoldersResponse)(nil), // 76: sketchmix.v1.ListRevokedHoldersResponse
+	(*ReportLostMixesRequest)(nil),     // 68: sketchmix.v1.ReportLostMixesRequest
+	(*ListLostMixesRequest)(nil),       // 69: sketchmix.v1.ListLostMixesRequest
+	(*CommitPoint)(nil),                // 70: sketchmix.v1.CommitPoint
+	(*AgentLease)(nil),                 // 71: sketchmix.v1.AgentLease
+	(*AddDepositKeysResponse)(nil),     // 72: sketchmix.v1.AddDepositKeysResponse
+	(*ListDepositsResponse)(nil),       // 73: sketchmix.v1.ListDepositsResponse
+	(*CheckOriginsResponse)(nil),       // 74: sketchmix.v1.CheckOriginsResponse
+	(*ReportUseResponse)(nil),          // 75: sketchmix.v1.ReportUseResponse
+	(*GetReportedUseResponse)(nil),     // 76: sketchmix.v1.GetReportedUseResponse
+	(*ListCreditsResponse)(nil),        // 77: sketchmix.v1.ListCreditsResponse
+	(*ListRevokedHoldersResponse)(nil), // 78: sketchmix.v1.ListRevokedHoldersResponse
+	(*ReportLostMixesResponse)(nil),    // 79: sketchmix.v1.ReportLostMixesResponse
+	(*ListLostMixesResponse)(nil),      // 80: sketchmix.v1.ListLostMixesResponse
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -3065,44 +3071,48 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	65, // 67: sketchmix.v1.CoordinatorService.GetReportedUse:input_type -> sketchmix.v1.ReportUseRequest
 	66, // 68: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
 	67, // 69: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
-	32, // 70: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	34, // 71: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	36, // 72: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	40, // 73: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 74: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 75: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 76: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 77: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	23, // 78: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 79: sketchmix.v1.CoordinatorService.StartMix:output_type -> sketchmix.v1.StartMixResponse
-	23, // 80: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	25, // 81: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	23, // 82: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	23, // 83: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	23, // 84: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	23, // 85: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	23, // 86: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	29, // 87: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	31, // 88: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	68, // 89: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	68, // 90: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	69, // 91: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
-	69, // 92: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
-	70, // 93: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
-	71, // 94: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
-	52, // 95: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
-	72, // 96: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
-	39, // 97: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
-	73, // 98: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
-	74, // 99: sketchmix.v1.CoordinatorService.GetReportedUse:output_type -> sketchmix.v1.GetReportedUseResponse
-	75, // 100: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	76, // 101: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
-	33, // 102: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	35, // 103: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	38, // 104: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	41, // 105: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	74, // [74:106] is the sub-list for method output_type
-	42, // [42:74] is the sub-list for method input_type
+	68, // 70: sketchmix.v1.CoordinatorService.ReportLostMixes:input_type -> sketchmix.v1.ReportLostMixesRequest
+	69, // 71: sketchmix.v1.CoordinatorService.ListLostMixes:input_type -> sketchmix.v1.ListLostMixesRequest
+	32, // 72: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	34, // 73: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	36, // 74: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	40, // 75: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 76: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 77: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 78: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 79: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	23, // 80: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 81: sketchmix.v1.CoordinatorService.StartMix:output_type -> sketchmix.v1.StartMixResponse
+	23, // 82: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	25, // 83: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	23, // 84: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	23, // 85: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	23, // 86: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	23, // 87: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	23, // 88: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	29, // 89: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	31, // 90: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	70, // 91: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	70, // 92: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	71, // 93: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
+	71, // 94: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
+	72, // 95: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	73, // 96: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	52, // 97: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	74, // 98: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
+	39, // 99: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
+	75, // 100: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
+	76, // 101: sketchmix.v1.CoordinatorService.GetReportedUse:output_type -> sketchmix.v1.GetReportedUseResponse
+	77, // 102: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	78, // 103: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
+	79, // 104: sketchmix.v1.CoordinatorService.ReportLostMixes:output_type -> sketchmix.v1.ReportLostMixesResponse
+	80, // 105: sketchmix.v1.CoordinatorService.ListLostMixes:output_type -> sketchmix.v1.ListLostMixesResponse
+	33, // 106: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	35, // 107: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	38, // 108: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	41, // 109: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	76, // [76:110] is the sub-list for method output_type
+	42, // [42:76] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name
@@ -3117,6 +3127,7 @@ func file_api_v1_coordinator_proto_init() {
 	file_api_v1_credit_proto_init()
 	file_api_v1_deposit_proto_init()
 	file_api_v1_lease_proto_init()
+	file_api_v1_lost_mix_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_model_proto_init()
 	file_api_v1_page_proto_init()

@@ -1,16 +1,14 @@
 package studio
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
-func TestKnownBugRestoreLosesADeliveryOfAnOfflineOwner(t *testing.T) {
+func TestOfflineOwnerLearnsOfADeliveryThatARestoreHasLost(t *testing.T) {
 	cluster, studios := enrollLearningStudios(t, 2)
 	requester, owner := studios[0], studios[1]
 	startAndDeposit(studios...)
@@ -22,13 +20,16 @@ func TestKnownBugRestoreLosesADeliveryOfAnOfflineOwner(t *testing.T) {
 	requester.requireFinalState("coats", stateComplete)
 	requester.stopAgent()
 	restore()
-	startAndDeposit(studios...)
+	for _, started := range []*testStudio{owner.testStudio, requester.testStudio} { // The owner connects before the report.
+		startAgents(started)
+		require.NoError(t, started.agent.mixes.CopyMixList(started.ctx))
+	}
 	require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx))
 	record, err := owner.agent.store.GetMix(number)
 	require.NoError(t, err)
-	var violation error
-	if record.GetDisclosure() != apiv1.Disclosure_DISCLOSURE_STYLE {
-		violation = errors.New("the owner has no record of the delivery")
-	}
-	knownbug.ExpectFailure(t, "lost-delivery", violation)
+	require.Equal(t, apiv1.Disclosure_DISCLOSURE_STYLE, record.GetDisclosure())
+	require.NotEmpty(t, record.GetUsedRevisions())
+	uses := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{})
+	require.Len(t, uses.GetMixes(), 1)
+	require.Equal(t, "a", uses.GetHolders()[0].GetStudio())
 }

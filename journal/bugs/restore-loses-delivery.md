@@ -1,4 +1,4 @@
-# A restore of the cluster loses the deliveries of an offline owner (R10, open)
+# A restore of the cluster lost the deliveries of an offline owner (R10, lost-delivery)
 
 Found by an independent tester (a model).
 
@@ -6,8 +6,15 @@ Found by an independent tester (a model).
 
 **Cause.** Only the coordinator and the requester know of a mix that has used a deposit while its owner was off.
 
-**Fix.** None was attempted. Requesters would have to report their lost mixes again, which needs a new call and new state at the coordinator.
+**Fix.** Once per restore or lossy recovery, each agent compares its own mixes with the coordinator's list, and sends those whose deliveries are missing (`ReportLostMixes`). The coordinator stores
+them per owner, and lists the requester as a holder. An owner reads them at each connection and every 30 s (`ListLostMixes`), and records them like any other mix.
 
-**Cost.** None.
+Putting them back into the coordinator's own list was rejected by reasoning: the owners' cursors have passed those numbers, and the audit and the usage would hold records for which only a
+studio vouches. For the same reason a report cannot use the number of a live or another studio's mix, or a future one.
 
-**Test.** `TestKnownBugRestoreLosesADeliveryOfAnOfflineOwner` is an expected failure.
+**Cost.** Feature level 5. Each requester reads its whole list once per restore. A requester can add 20,000 entries of up to 8 KiB per generation, and they do not expire. In a restored cluster, each agent makes
+one small read per 30 s.
+
+**Limit.** A requester that never connects again, has lost its records or runs 2f407166 reports nothing.
+
+**Tests.** `TestOfflineOwnerLearnsOfADeliveryThatARestoreHasLost`, which was the expected failure, and `TestLostMixReachesOnlyTheOwnersOfItsDeposits`.

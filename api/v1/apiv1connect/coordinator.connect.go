@@ -117,6 +117,12 @@ const (
 	// CoordinatorServiceListRevokedHoldersProcedure is the fully-qualified name of the
 	// CoordinatorService's ListRevokedHolders RPC.
 	CoordinatorServiceListRevokedHoldersProcedure = "/sketchmix.v1.CoordinatorService/ListRevokedHolders"
+	// CoordinatorServiceReportLostMixesProcedure is the fully-qualified name of the
+	// CoordinatorService's ReportLostMixes RPC.
+	CoordinatorServiceReportLostMixesProcedure = "/sketchmix.v1.CoordinatorService/ReportLostMixes"
+	// CoordinatorServiceListLostMixesProcedure is the fully-qualified name of the CoordinatorService's
+	// ListLostMixes RPC.
+	CoordinatorServiceListLostMixesProcedure = "/sketchmix.v1.CoordinatorService/ListLostMixes"
 	// CoordinatorServiceSetProfileProcedure is the fully-qualified name of the CoordinatorService's
 	// SetProfile RPC.
 	CoordinatorServiceSetProfileProcedure = "/sketchmix.v1.CoordinatorService/SetProfile"
@@ -180,6 +186,9 @@ type CoordinatorServiceClient interface {
 	GetReportedUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.GetReportedUseResponse], error)
 	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
 	ListRevokedHolders(context.Context, *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error)
+	// ReportLostMixes and ListLostMixes let a requester tell its partners of the mixes that a restore has lost. Feature level 5.
+	ReportLostMixes(context.Context, *connect.Request[v1.ReportLostMixesRequest]) (*connect.Response[v1.ReportLostMixesResponse], error)
+	ListLostMixes(context.Context, *connect.Request[v1.ListLostMixesRequest]) (*connect.Response[v1.ListLostMixesResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -369,6 +378,18 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("ListRevokedHolders")),
 			connect.WithClientOptions(opts...),
 		),
+		reportLostMixes: connect.NewClient[v1.ReportLostMixesRequest, v1.ReportLostMixesResponse](
+			httpClient,
+			baseURL+CoordinatorServiceReportLostMixesProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ReportLostMixes")),
+			connect.WithClientOptions(opts...),
+		),
+		listLostMixes: connect.NewClient[v1.ListLostMixesRequest, v1.ListLostMixesResponse](
+			httpClient,
+			baseURL+CoordinatorServiceListLostMixesProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ListLostMixes")),
+			connect.WithClientOptions(opts...),
+		),
 		setProfile: connect.NewClient[v1.SetProfileRequest, v1.SetProfileResponse](
 			httpClient,
 			baseURL+CoordinatorServiceSetProfileProcedure,
@@ -426,6 +447,8 @@ type coordinatorServiceClient struct {
 	getReportedUse     *connect.Client[v1.ReportUseRequest, v1.GetReportedUseResponse]
 	listCredits        *connect.Client[v1.ListCreditsRequest, v1.ListCreditsResponse]
 	listRevokedHolders *connect.Client[v1.ListRevokedHoldersRequest, v1.ListRevokedHoldersResponse]
+	reportLostMixes    *connect.Client[v1.ReportLostMixesRequest, v1.ReportLostMixesResponse]
+	listLostMixes      *connect.Client[v1.ListLostMixesRequest, v1.ListLostMixesResponse]
 	setProfile         *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
 	pauseMixes         *connect.Client[v1.PauseMixesRequest, v1.PauseMixesResponse]
 	listPartners       *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
@@ -572,6 +595,16 @@ func (c *coordinatorServiceClient) ListRevokedHolders(ctx context.Context, req *
 	return c.listRevokedHolders.CallUnary(ctx, req)
 }
 
+// ReportLostMixes calls sketchmix.v1.CoordinatorService.ReportLostMixes.
+func (c *coordinatorServiceClient) ReportLostMixes(ctx context.Context, req *connect.Request[v1.ReportLostMixesRequest]) (*connect.Response[v1.ReportLostMixesResponse], error) {
+	return c.reportLostMixes.CallUnary(ctx, req)
+}
+
+// ListLostMixes calls sketchmix.v1.CoordinatorService.ListLostMixes.
+func (c *coordinatorServiceClient) ListLostMixes(ctx context.Context, req *connect.Request[v1.ListLostMixesRequest]) (*connect.Response[v1.ListLostMixesResponse], error) {
+	return c.listLostMixes.CallUnary(ctx, req)
+}
+
 // SetProfile calls sketchmix.v1.CoordinatorService.SetProfile.
 func (c *coordinatorServiceClient) SetProfile(ctx context.Context, req *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {
 	return c.setProfile.CallUnary(ctx, req)
@@ -641,6 +674,9 @@ type CoordinatorServiceHandler interface {
 	GetReportedUse(context.Context, *connect.Request[v1.ReportUseRequest]) (*connect.Response[v1.GetReportedUseResponse], error)
 	ListCredits(context.Context, *connect.Request[v1.ListCreditsRequest]) (*connect.Response[v1.ListCreditsResponse], error)
 	ListRevokedHolders(context.Context, *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error)
+	// ReportLostMixes and ListLostMixes let a requester tell its partners of the mixes that a restore has lost. Feature level 5.
+	ReportLostMixes(context.Context, *connect.Request[v1.ReportLostMixesRequest]) (*connect.Response[v1.ReportLostMixesResponse], error)
+	ListLostMixes(context.Context, *connect.Request[v1.ListLostMixesRequest]) (*connect.Response[v1.ListLostMixesResponse], error)
 	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
 	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
 	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
@@ -826,6 +862,18 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("ListRevokedHolders")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceReportLostMixesHandler := connect.NewUnaryHandler(
+		CoordinatorServiceReportLostMixesProcedure,
+		svc.ReportLostMixes,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ReportLostMixes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceListLostMixesHandler := connect.NewUnaryHandler(
+		CoordinatorServiceListLostMixesProcedure,
+		svc.ListLostMixes,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ListLostMixes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceSetProfileHandler := connect.NewUnaryHandler(
 		CoordinatorServiceSetProfileProcedure,
 		svc.SetProfile,
@@ -908,6 +956,10 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceListCreditsHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListRevokedHoldersProcedure:
 			coordinatorServiceListRevokedHoldersHandler.ServeHTTP(w, r)
+		case CoordinatorServiceReportLostMixesProcedure:
+			coordinatorServiceReportLostMixesHandler.ServeHTTP(w, r)
+		case CoordinatorServiceListLostMixesProcedure:
+			coordinatorServiceListLostMixesHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetProfileProcedure:
 			coordinatorServiceSetProfileHandler.ServeHTTP(w, r)
 		case CoordinatorServicePauseMixesProcedure:
@@ -1035,6 +1087,14 @@ func (UnimplementedCoordinatorServiceHandler) ListCredits(context.Context, *conn
 
 func (UnimplementedCoordinatorServiceHandler) ListRevokedHolders(context.Context, *connect.Request[v1.ListRevokedHoldersRequest]) (*connect.Response[v1.ListRevokedHoldersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ListRevokedHolders is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ReportLostMixes(context.Context, *connect.Request[v1.ReportLostMixesRequest]) (*connect.Response[v1.ReportLostMixesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ReportLostMixes is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ListLostMixes(context.Context, *connect.Request[v1.ListLostMixesRequest]) (*connect.Response[v1.ListLostMixesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.ListLostMixes is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {

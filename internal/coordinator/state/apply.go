@@ -203,6 +203,8 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 		return t.reportAgent(caller, operation.ReportAgent)
 	case *statepb.Command_ReportUse:
 		return t.reportUse(caller, operation.ReportUse)
+	case *statepb.Command_ReportLostMixes:
+		return t.reportLostMixes(caller, operation.ReportLostMixes)
 	case *statepb.Command_RecordDelivery:
 		return t.recordDelivery(caller, operation.RecordDelivery)
 	case *statepb.Command_CreateMix:

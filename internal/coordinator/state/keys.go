@@ -53,6 +53,9 @@ const (
 	creditPrefix       = 'C' // owner, day, style, partner → Credit without names
 	depositSweepPrefix = 'G' // → the key from which the parts of ended deposits are still to be deleted
 	depositPrefix      = 'T' // studio, digest, part → delta or sealed head; or studio, key set, part, requester → DepositKey
+
+	// Feature level 5.
+	lostMixPrefix = 'M' // owner, requester, mix → Mix that the requester has reported after a restore
 )
 
 // marker is the value of an index key.

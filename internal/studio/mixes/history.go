@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
@@ -25,6 +26,8 @@ func (r *Runner) countUnlistedMixLocked() {
 // waitForHistoryTrigger advances the store's cursor meanwhile, so that the cost of a connection does not grow with the previous
 // session. The session's reports cannot advance it, because only the list shows the uploads of another agent of this studio.
 func (r *Runner) waitForHistoryTrigger(ctx context.Context) error {
+	lostMixTicker := time.NewTicker(lostMixPollInterval)
+	defer lostMixTicker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -34,6 +37,10 @@ func (r *Runner) waitForHistoryTrigger(ctx context.Context) error {
 		case <-r.listTrigger:
 			if err := r.CopyMixList(ctx); err != nil && ctx.Err() == nil {
 				r.logger.Warn("cannot copy the coordinator's list of mixes", "error", err)
+			}
+		case <-lostMixTicker.C:
+			if err := r.exchangeLostMixes(ctx); err != nil && ctx.Err() == nil {
+				r.logger.Warn("cannot exchange the mixes that a restore of the cluster has lost", "error", err)
 			}
 		}
 	}
@@ -47,7 +54,8 @@ func (r *Runner) runHistoryLoop(ctx context.Context) error {
 	for r.waitForHistoryTrigger(ctx) == nil {
 		err := errors.Join(r.CopyMixList(ctx), r.sendDeletions(ctx))
 		if restoreUnixMs := r.client.GetRestoreUnixMs(); err == nil && isRecording && restoreUnixMs != observedRestoreUnixMs {
-			if err = r.observeAllMixes(ctx); err == nil {
+			// The observer sees the whole list, because a restore may have lost or failed mixes below the store's cursor.
+			if err = r.visitListedMixes(ctx, func(*apiv1.Mix) {}); err == nil {
 				observedRestoreUnixMs = restoreUnixMs
 			}
 		}
@@ -63,12 +71,15 @@ func (r *Runner) runHistoryLoop(ctx context.Context) error {
 	return nil
 }
 
-// observeAllMixes shows the observer the whole list, because a restore may have lost or failed mixes below the store's cursor.
-func (r *Runner) observeAllMixes(ctx context.Context) error {
+// visitListedMixes reads the coordinator's whole list.
+func (r *Runner) visitListedMixes(ctx context.Context, visit func(*apiv1.Mix)) error {
 	for cursor := uint64(0); ; {
 		page, err := r.client.ListMixes(ctx, cursor)
 		if len(page) == 0 || err != nil {
 			return err
+		}
+		for _, mix := range page {
+			visit(mix)
 		}
 		cursor = page[len(page)-1].GetSpec().GetNumber()
 	}
@@ -110,5 +121,5 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.store.AddStyleHolders(r.client.GetStyleHolders()), r.markHistoryCopied())
+	return errors.Join(r.store.AddStyleHolders(r.client.GetStyleHolders()), r.markHistoryCopied(), r.exchangeLostMixes(ctx))
 }

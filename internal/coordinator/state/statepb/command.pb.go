@@ -81,6 +81,7 @@ type Command struct {
 	//	*Command_ReportAgent
 	//	*Command_ReportUse
 	//	*Command_UpdateLease
+	//	*Command_ReportLostMixes
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -503,6 +504,15 @@ func (x *Command) GetUpdateLease() *v1.UpdateLeaseRequest {
 	return nil
 }
 
+func (x *Command) GetReportLostMixes() *v1.ReportLostMixesRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReportLostMixes); ok {
+			return x.ReportLostMixes
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -656,6 +666,11 @@ type Command_UpdateLease struct {
 	UpdateLease *v1.UpdateLeaseRequest `protobuf:"bytes,70,opt,name=update_lease,json=updateLease,proto3,oneof"`
 }
 
+type Command_ReportLostMixes struct {
+	// Feature level 5.
+	ReportLostMixes *v1.ReportLostMixesRequest `protobuf:"bytes,230,opt,name=report_lost_mixes,json=reportLostMixes,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -727,6 +742,8 @@ func (*Command_ReportAgent) isCommand_Operation() {}
 func (*Command_ReportUse) isCommand_Operation() {}
 
 func (*Command_UpdateLease) isCommand_Operation() {}
+
+func (*Command_ReportLostMixes) isCommand_Operation() {}
 
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
@@ -2126,7 +2143,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xad\x15\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x15api/v1/lost_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\x82\x16\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -2186,7 +2203,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\freport_agent\x18Q \x01(\v2\x19.sketchmix.v1.AgentReportH\x00R\vreportAgent\x12?\n" +
 	"\n" +
 	"report_use\x18P \x01(\v2\x1e.sketchmix.v1.ReportUseRequestH\x00R\treportUse\x12E\n" +
-	"\fupdate_lease\x18F \x01(\v2 .sketchmix.v1.UpdateLeaseRequestH\x00R\vupdateLeaseB\v\n" +
+	"\fupdate_lease\x18F \x01(\v2 .sketchmix.v1.UpdateLeaseRequestH\x00R\vupdateLease\x12S\n" +
+	"\x11report_lost_mixes\x18\xe6\x01 \x01(\v2$.sketchmix.v1.ReportLostMixesRequestH\x00R\x0freportLostMixesB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionB\x16\n" +
 	"\x14_revocation_sequenceJ\x04\b\r\x10\x0e\"m\n" +
@@ -2357,11 +2375,12 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*v1.AgentReport)(nil),            // 38: sketchmix.v1.AgentReport
 	(*v1.ReportUseRequest)(nil),       // 39: sketchmix.v1.ReportUseRequest
 	(*v1.UpdateLeaseRequest)(nil),     // 40: sketchmix.v1.UpdateLeaseRequest
-	(*v1.DeltaHeader)(nil),            // 41: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),                 // 42: sketchmix.v1.Studio
-	(*v1.CommittedLog)(nil),           // 43: sketchmix.v1.CommittedLog
-	(*v1.HeldStyle)(nil),              // 44: sketchmix.v1.HeldStyle
-	(*v1.Sharing)(nil),                // 45: sketchmix.v1.Sharing
+	(*v1.ReportLostMixesRequest)(nil), // 41: sketchmix.v1.ReportLostMixesRequest
+	(*v1.DeltaHeader)(nil),            // 42: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),                 // 43: sketchmix.v1.Studio
+	(*v1.CommittedLog)(nil),           // 44: sketchmix.v1.CommittedLog
+	(*v1.HeldStyle)(nil),              // 45: sketchmix.v1.HeldStyle
+	(*v1.Sharing)(nil),                // 46: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	21, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
@@ -2400,26 +2419,27 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	38, // 33: sketchmix.state.v1.Command.report_agent:type_name -> sketchmix.v1.AgentReport
 	39, // 34: sketchmix.state.v1.Command.report_use:type_name -> sketchmix.v1.ReportUseRequest
 	40, // 35: sketchmix.state.v1.Command.update_lease:type_name -> sketchmix.v1.UpdateLeaseRequest
-	41, // 36: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	3,  // 37: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	42, // 38: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	8,  // 39: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	42, // 40: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	7,  // 41: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	5,  // 42: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
-	4,  // 43: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
-	42, // 44: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
-	42, // 45: sketchmix.state.v1.LostHistory.consents:type_name -> sketchmix.v1.Studio
-	43, // 46: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
-	6,  // 47: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersion
-	44, // 48: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
-	10, // 49: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	45, // 50: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	41, // 36: sketchmix.state.v1.Command.report_lost_mixes:type_name -> sketchmix.v1.ReportLostMixesRequest
+	42, // 37: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	3,  // 38: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
+	43, // 39: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	8,  // 40: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	43, // 41: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	7,  // 42: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	5,  // 43: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
+	4,  // 44: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
+	43, // 45: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
+	43, // 46: sketchmix.state.v1.LostHistory.consents:type_name -> sketchmix.v1.Studio
+	44, // 47: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
+	6,  // 48: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersion
+	45, // 49: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
+	10, // 50: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	46, // 51: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -2465,6 +2485,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_ReportAgent)(nil),
 		(*Command_ReportUse)(nil),
 		(*Command_UpdateLease)(nil),
+		(*Command_ReportLostMixes)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}

@@ -379,6 +379,15 @@ func (m *Command_UpdateLease) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_ReportLostMixes) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_ReportLostMixes)(nil)
+	}
+	r := new(Command_ReportLostMixes)
+	r.ReportLostMixes = m.ReportLostMixes.CloneVT()
+	return r
+}
+
 func (m *Upload) CloneVT() *Upload {
 	if m == nil {
 		return (*Upload)(nil)
@@ -1784,6 +1793,27 @@ func (m *Command_AdvanceWitnesses) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	dAtA[i] = 0x8
 	i--
 	dAtA[i] = 0xe8
+	return len(dAtA) - i, nil
+}
+func (m *Command_ReportLostMixes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ReportLostMixes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReportLostMixes != nil {
+		size, err := m.ReportLostMixes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb2
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Upload) MarshalVT() (dAtA []byte, err error) {
@@ -3510,6 +3540,18 @@ func (m *Command_AdvanceWitnesses) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.AdvanceWitnesses))
+	return n
+}
+func (m *Command_ReportLostMixes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReportLostMixes != nil {
+		l = m.ReportLostMixes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *Upload) SizeVT() (n int) {
@@ -5666,6 +5708,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operation = &Command_AdvanceWitnesses{AdvanceWitnesses: v}
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportLostMixes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_ReportLostMixes); ok {
+				if err := oneof.ReportLostMixes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &v1.ReportLostMixesRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_ReportLostMixes{ReportLostMixes: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10342,6 +10425,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Operation = &Command_AdvanceWitnesses{AdvanceWitnesses: v}
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportLostMixes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_ReportLostMixes); ok {
+				if err := oneof.ReportLostMixes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &v1.ReportLostMixesRequest{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_ReportLostMixes{ReportLostMixes: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -166,6 +166,9 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.EndedKeyNumber = m.EndedKeyNumber
 	r.EarlierTokenCount = m.EarlierTokenCount
 	r.AreDepositsSuspended = m.AreDepositsSuspended
+	r.LostMixCount = m.LostMixCount
+	r.LostDeliveryCount = m.LostDeliveryCount
+	r.LostDeliveryGeneration = m.LostDeliveryGeneration
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -835,6 +838,28 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostDeliveryGeneration != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostDeliveryGeneration))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.LostDeliveryCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostDeliveryCount))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.LostMixCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostMixCount))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.RemovedHomeKeys) > 0 {
 		for iNdEx := len(m.RemovedHomeKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -1977,6 +2002,15 @@ func (m *StudioRecord) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LostMixCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostMixCount))
+	}
+	if m.LostDeliveryCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostDeliveryCount))
+	}
+	if m.LostDeliveryGeneration != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3822,6 +3856,54 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 			m.RemovedHomeKeys = append(m.RemovedHomeKeys, make([]byte, postIndex-iNdEx))
 			copy(m.RemovedHomeKeys[len(m.RemovedHomeKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostMixCount", wireType)
+			}
+			m.LostMixCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostMixCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostDeliveryCount", wireType)
+			}
+			m.LostDeliveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostDeliveryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 233:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostDeliveryGeneration", wireType)
+			}
+			m.LostDeliveryGeneration = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostDeliveryGeneration = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7196,6 +7278,54 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RemovedHomeKeys = append(m.RemovedHomeKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostMixCount", wireType)
+			}
+			m.LostMixCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostMixCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostDeliveryCount", wireType)
+			}
+			m.LostDeliveryCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostDeliveryCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 233:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostDeliveryGeneration", wireType)
+			}
+			m.LostDeliveryGeneration = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostDeliveryGeneration = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
