@@ -70,12 +70,15 @@ func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, erro
 	case LeaseAction_LEASE_ACTION_ACQUIRE:
 		isPermitted = !l.AwaitsReports && l.GetHolder().IsSameDirectory(caller) && request.Instance != 0 &&
 			(l.IsExpired || slices.Contains(request.Predecessors, l.Instance))
-		next.Instance = request.Instance
+		next.Instance, next.AwaitsAgent = request.Instance, false
 	case LeaseAction_LEASE_ACTION_TAKE_OVER, LeaseAction_LEASE_ACTION_PROMOTE:
 		isPermitted = l.IsExpired && (request.Action == LeaseAction_LEASE_ACTION_PROMOTE || l.IsSynchronizedStandby(caller))
 		stored.DirectoryId, stored.Report = caller.DirectoryId, caller.Report
 		next.LacksReports = l.LacksReports || l.AwaitsReports
 		next.setHolder(index)
+		// A home that takes the lease back keeps it, so that two homes with slow starts do not alternate.
+		next.AwaitsAgent = request.Action == LeaseAction_LEASE_ACTION_TAKE_OVER && request.Standby != nil && !l.AwaitsAgent
+		next.IsSynchronized = next.AwaitsAgent
 	case LeaseAction_LEASE_ACTION_REPORT:
 		isPermitted = l.AwaitsReports && caller.Report != nil
 		stored.DirectoryId, stored.Report = caller.DirectoryId, caller.Report
@@ -118,7 +121,7 @@ func (l *AgentLease) repeatHomes(caller, other *StudioHome) (*AgentLease, error)
 
 // setHolder leaves the lease without a process, and the other home out of sync.
 func (l *AgentLease) setHolder(index int) {
-	l.HolderIndex, l.Instance, l.IsSynchronized, l.AwaitsReports = uint32(index), 0, false, false
+	l.HolderIndex, l.Instance, l.IsSynchronized, l.AwaitsReports, l.AwaitsAgent = uint32(index), 0, false, false, false
 	for _, home := range l.Homes {
 		l.Counter, home.Report = max(l.Counter, home.Report.GetCounter()), nil
 	}

@@ -125,8 +125,10 @@ type AgentLease struct {
 	LacksReports bool `protobuf:"varint,10,opt,name=lacks_reports,json=lacksReports,proto3" json:"lacks_reports,omitempty"`
 	// Set only in a response: the keys of the studio's latest removed homes, which no update adds again. Feature level 5.
 	RemovedHomeKeys [][]byte `protobuf:"bytes,11,rep,name=removed_home_keys,json=removedHomeKeys,proto3" json:"removed_home_keys,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A takeover has left the previous holder synchronized, and no process has acquired the lease since. Feature level 5.
+	AwaitsAgent   bool `protobuf:"varint,12,opt,name=awaits_agent,json=awaitsAgent,proto3" json:"awaits_agent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentLease) Reset() {
@@ -234,6 +236,13 @@ func (x *AgentLease) GetRemovedHomeKeys() [][]byte {
 		return x.RemovedHomeKeys
 	}
 	return nil
+}
+
+func (x *AgentLease) GetAwaitsAgent() bool {
+	if x != nil {
+		return x.AwaitsAgent
+	}
+	return false
 }
 
 // StudioHome is one of a studio's two homes.
@@ -446,6 +455,7 @@ type UpdateLeaseRequest struct {
 	Predecessors []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// For ADD_STANDBY and REPEAT_HOMES. For SET_SYNCHRONIZED, only directory_id is read, and 0 means out of sync.
 	// For a holder's REPORT, from feature level 5, directory_id is its last synchronized standby, which may then report although it is a copy.
+	// In a TAKE_OVER, from feature level 5, its presence leaves the previous holder synchronized, unless the lease awaits an agent.
 	Standby       *StudioHome `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -534,7 +544,7 @@ var File_api_v1_lease_proto protoreflect.FileDescriptor
 
 const file_api_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/lease.proto\x12\fsketchmix.v1\"\x9c\x03\n" +
+	"\x12api/v1/lease.proto\x12\fsketchmix.v1\"\xbf\x03\n" +
 	"\n" +
 	"AgentLease\x12\x1e\n" +
 	"\n" +
@@ -551,7 +561,8 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\x0enode_addresses\x18\t \x03(\tR\rnodeAddresses\x12#\n" +
 	"\rlacks_reports\x18\n" +
 	" \x01(\bR\flacksReports\x12*\n" +
-	"\x11removed_home_keys\x18\v \x03(\fR\x0fremovedHomeKeys\"\x98\x02\n" +
+	"\x11removed_home_keys\x18\v \x03(\fR\x0fremovedHomeKeys\x12!\n" +
+	"\fawaits_agent\x18\f \x01(\bR\vawaitsAgent\"\x98\x02\n" +
 	"\n" +
 	"StudioHome\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +

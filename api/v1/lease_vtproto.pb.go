@@ -34,6 +34,7 @@ func (m *AgentLease) CloneVT() *AgentLease {
 	r.Instance = m.Instance
 	r.IsExpired = m.IsExpired
 	r.LacksReports = m.LacksReports
+	r.AwaitsAgent = m.AwaitsAgent
 	if rhs := m.Homes; rhs != nil {
 		tmpContainer := make([]*StudioHome, len(rhs))
 		for k, v := range rhs {
@@ -176,6 +177,16 @@ func (m *AgentLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsAgent {
+		i--
+		if m.AwaitsAgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.RemovedHomeKeys) > 0 {
 		for iNdEx := len(m.RemovedHomeKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -544,6 +555,9 @@ func (m *AgentLease) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AwaitsAgent {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -905,6 +919,26 @@ func (m *AgentLease) UnmarshalVT(dAtA []byte) error {
 			m.RemovedHomeKeys = append(m.RemovedHomeKeys, make([]byte, postIndex-iNdEx))
 			copy(m.RemovedHomeKeys[len(m.RemovedHomeKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsAgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsAgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1774,6 +1808,26 @@ func (m *AgentLease) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RemovedHomeKeys = append(m.RemovedHomeKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsAgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsAgent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,9 +11,6 @@ and releases the lease. A write error is reported as one.
 
 **Cost.** One more file is written and synchronized in each takeover.
 
-**Open.** An agent that starts and fails later leaves the other home out of sync (failed-successor). Returning the lease would need proof that the agent has
-confirmed nothing, but its loops confirm the lease and call the coordinator from their start. No fix was built.
-A second analysis rejected two. Returning the lease until the first confirmation would pass the test, but every real successor confirms its event `takeover` and its first calls
-at once. Ignoring those writes would let the previous agent reuse event numbers that a hook has received. Neither covers a successor that is killed.
+**Later.** This missed a successor that is killed, or fails after its start. [The takeover itself now leaves the previous holder in sync](failed-successor.md).
 
-**Tests.** `TestStandbyThatCannotActLeavesTheAgentComplete`. `TestAgentActsAfterItsSuccessorHasFailedWithoutAWrite` is an expected failure.
+**Tests.** `TestStandbyThatCannotActLeavesTheAgentComplete`.

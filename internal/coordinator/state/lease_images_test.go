@@ -51,3 +51,15 @@ func TestRosterKeepsTheKeyOfARemovedHomeRemoved(t *testing.T) {
 		f.requireRefused(f.newUpdate(f.laptop, 0, repeatAction), leaseInvalid)
 	}
 }
+
+func TestTakeoverLeavesThePreviousHolderSynchronizedOnceFromLevel5(t *testing.T) {
+	f := newLeaseFixture(t)
+	f.expireLease()
+	require.False(t, f.requireApplied(f.newUpdate(f.desk, 0, takeOverAction)).Lease.IsSynchronized)
+
+	f = newLeaseFixture(t)
+	f.requireApplied(newRaiseLevel(5))
+	f.expireLease()
+	require.True(t, f.requireApplied(f.newUpdate(f.desk, 0, takeOverAction)).Lease.IsSynchronized)
+	require.False(t, f.requireApplied(f.newUpdate(f.laptop, 0, takeOverAction)).Lease.IsSynchronized)
+}

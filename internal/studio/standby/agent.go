@@ -68,6 +68,9 @@ type term struct {
 	isKeyRefused atomic.Bool
 	// isCutOff is set from a failed confirmation until the next contact with the standby or the coordinator.
 	isCutOff atomic.Bool
+	// isCandidateInherited is set from a takeover until the first confirmation or setSynchronized.
+	// The previous holder is probably off, so no write waits for it.
+	isCandidateInherited atomic.Bool
 	// confirmationTime is the start of the latest successful confirmation or poll. It is nil after a failed one.
 	confirmationTime atomic.Pointer[time.Time]
 	// renewal admits one caller of confirmWithin that needs a round trip.
@@ -97,10 +100,11 @@ func (h *Home) BeginTerm(ctx context.Context, agent Agent) {
 	if h == nil {
 		return
 	}
+	begun := &term{Agent: agent, renewal: semaphore.NewWeighted(1)}
+	begun.isCandidateInherited.Store(h.previousHolderID.Swap(0) != 0)
 	h.mutex.Lock()
-	h.term = &term{Agent: agent, renewal: semaphore.NewWeighted(1)}
+	h.term = begun
 	h.mutex.Unlock()
-	h.previousHolderID.Store(0)
 	if h.HasStandby() {
 		ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 		defer cancel()
@@ -209,6 +213,7 @@ func (h *Home) setSynchronized(ctx context.Context, current *term, followerID ui
 		}
 	})
 	if err = h.checkLease(current, lease, err); err == nil {
+		current.isCandidateInherited.Store(false)
 		h.config.Logger.Info("recorded the standby's state", "is_in_sync", lease.IsSynchronized)
 	}
 	return err
@@ -242,6 +247,7 @@ func (h *Home) Confirm(ctx context.Context) error {
 	}
 	if err == nil {
 		current.isCutOff.Store(false)
+		current.isCandidateInherited.Store(false)
 		current.confirmationTime.Store(&startTime)
 	} else if ctx.Err() == nil {
 		current.isCutOff.Store(true)
@@ -260,7 +266,8 @@ func (h *Home) confirmWrites(ctx context.Context, current *term, candidateID uin
 			return nil
 		} else if current.isCutOff.Load() { // RunAgentLoop keeps trying, so that a client can turn to the other home at once.
 			return errors.New("it has no contact with the standby, and the coordinator has not confirmed its lease")
-		} else if h.getFile().CandidateID == 0 || time.Now().After(deadline) || clock.Sleep(ctx, reconnectInterval/5) != nil {
+		} else if h.getFile().CandidateID == 0 || current.isCandidateInherited.Load() || time.Now().After(deadline) ||
+			clock.Sleep(ctx, reconnectInterval/5) != nil {
 			break
 		}
 	}

@@ -68,16 +68,17 @@ func decideAgentUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, instance
 	}
 }
 
-// decideStandbyUpdate returns the next update of a home in RoleStandby, or nil. isCopy is set for a copy that has never been synchronized.
-func decideStandbyUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, isCopy bool) *apiv1.UpdateLeaseRequest {
+// decideStandbyUpdate returns the next update of a home in RoleStandby, or nil. isCopy is set for a copy that has never been synchronized,
+// and isHolderOff once the holder has had restartTimeout to start an agent.
+func decideStandbyUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, isCopy, isHolderOff bool) *apiv1.UpdateLeaseRequest {
 	standby := lease.GetStandby()
 	switch {
 	case lease.IsSynchronized && standby.IsSameDirectory(self) && !lease.IsSynchronizedStandby(self):
 		return &apiv1.UpdateLeaseRequest{} // It marks this image as out of sync, until the agent has admitted it again.
 	case isCopy, lease.FindHome(self.KeyFingerprint) != int(1-lease.HolderIndex), lease.IsSynchronized && !standby.IsSameDirectory(self):
 		return nil // A copy must not take its original's addresses.
-	case lease.IsSynchronized && lease.IsExpired:
-		return &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER}
+	case lease.IsSynchronized && lease.IsExpired && (!lease.AwaitsAgent || isHolderOff):
+		return &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER, Standby: &apiv1.StudioHome{}}
 	default:
 		return decideAddressUpdate(standby, self)
 	}

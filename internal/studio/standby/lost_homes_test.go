@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -42,24 +43,35 @@ func TestMovedStandbyReportsAlthoughItHasNotReadThatItIsSynchronized(t *testing.
 }
 
 func TestAgentActsAfterItsSuccessorHasFailedWithoutAWrite(t *testing.T) {
-	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
-		time.Sleep(2 * followerPollInterval) // The standby stores the lease.
-		desk.stop(true)
-		laptop.stop(true)
-		successor := newHome(desk.key, desk.directoryID, desk.file, desk)
-		successor.config, successor.writeFile = desk.home.config, func(leaseFile) error { return nil }
-		successor.RunStandbyLoop(s.t.Context(), Standby{Follow: desk.followAgent, GetWriteCount: desk.countWrites, ListAddresses: listNoAddresses})
-		require.Equal(s.t, RoleAgent, successor.GetRole())
-		successor.BeginTerm(s.t.Context(), Agent{Instances: []uint64{3}, ListAddresses: listNoAddresses})
-		successor.EndTerm(true)
-		successor.returnLease()
-		laptop.startProcess()
-		var violation error
-		if s.countWritesDuring(time.Minute) == 0 {
-			violation = errors.New("the previous agent has every confirmed write, and waits for a promotion")
-		}
-		knownbug.ExpectFailure(s.t, "failed-successor", violation)
-	})
+	for _, lastStep := range []string{"takeover", "acquisition", "release", "confirmation"} {
+		t.Run(lastStep, func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				time.Sleep(2 * followerPollInterval) // The standby stores the lease.
+				desk.stop(true)
+				laptop.stop(true)
+				successor := newHome(desk.key, desk.directoryID, desk.file, desk)
+				successor.config, successor.writeFile = desk.home.config, func(leaseFile) error { return nil }
+				successor.RunStandbyLoop(s.t.Context(), Standby{Follow: desk.followAgent, GetWriteCount: desk.countWrites, ListAddresses: listNoAddresses})
+				require.Equal(s.t, RoleAgent, successor.GetRole())
+				if lastStep != "takeover" {
+					successor.BeginTerm(s.t.Context(), Agent{
+						Instances: []uint64{3}, ListAddresses: listNoAddresses,
+						WaitForReplica: func(context.Context) (string, error) { return "", errUnreachable },
+					})
+				}
+				if startTime := time.Now(); lastStep == "confirmation" {
+					require.NoError(s.t, successor.Confirm(s.t.Context()))
+					require.Less(s.t, time.Since(startTime), reconnectTimeout)
+				}
+				successor.EndTerm(lastStep == "release")
+				laptop.startProcess()
+				if lastStep == "takeover" {
+					require.Zero(s.t, s.countWritesDuring(restartTimeout-time.Second), "the successor may be starting")
+				}
+				require.Equal(s.t, lastStep != "confirmation", s.countWritesDuring(time.Minute) > 0)
+			})
+		})
+	}
 }
 
 // replaceStandby removes the standby of the agent m, and returns a synchronized new one.

@@ -1,6 +1,7 @@
 package standby
 
-// A takeover leaves the other home out of sync. So a home that cannot run the agent must not take the lease, or must return it.
+// A promotion leaves the other home out of sync, and so does a takeover below feature level 5.
+// So a home that cannot run the agent must not take the lease, or must return it.
 
 import (
 	"context"
@@ -48,7 +49,7 @@ func (h *Home) returnLease() {
 		switch {
 		case previousID == 0 || !lease.GetHolder().IsSameDirectory(h.describeSelf()):
 			return nil
-		case lease.Instance == 0 && !lease.IsSynchronized:
+		case lease.Instance == 0 && (!lease.IsSynchronized || lease.AwaitsAgent):
 			request.Action = apiv1.LeaseAction_LEASE_ACTION_ACQUIRE
 		case lease.Instance != instance:
 			return nil

@@ -31,8 +31,10 @@ func (h *Home) GetStatus() *apiv1.StandbyStatus {
 	if !lease.HasStandby() {
 		return nil
 	}
+	current := h.getTerm()
+	isSynchronized := lease.IsSynchronized && (current == nil || !current.isCandidateInherited.Load()) // The first confirmation may end it.
 	return &apiv1.StandbyStatus{
-		AgentName: h.describeSelf().Name, StandbyName: h.GetPeer().GetName(), IsSynchronized: lease.IsSynchronized, IsCutOff: h.IsCutOff(),
+		AgentName: h.describeSelf().Name, StandbyName: h.GetPeer().GetName(), IsSynchronized: isSynchronized, IsCutOff: h.IsCutOff(),
 	}
 }
 
