@@ -76,7 +76,7 @@ func (h *testHome) openHome(isAgent bool) {
 	require.NoError(h.t, errors.Join(err, h.store.AttachTables(h.tables)))
 	if h.source, h.follower = nil, nil; !isAgent {
 		require.NoError(h.t, account.TrackOwnerToken(h.path, h.tables))
-		h.follower = &Follower{newReplica(h.path, h.tables, h.store), &h.pin}
+		h.follower = &Follower{replica: newReplica(h.path, h.tables, h.store), pin: &h.pin}
 		return
 	}
 	_, err = RecordTakeover(h.path, h.tables, h.store)

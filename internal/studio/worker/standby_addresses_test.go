@@ -27,7 +27,8 @@ func TestWorkerWithAPendingPollFindsALaterStandby(t *testing.T) {
 	require.NoError(t, err)
 	standby, err := workerport.Listen(home, "127.0.0.1:0")
 	require.NoError(t, err)
-	token := agent.NewToken("studio", nil)
+	token, err := agent.NewToken("studio", nil)
+	require.NoError(t, err)
 	require.NoError(t, registry.AddWorker("render", token))
 
 	ctx, cancel := context.WithCancel(t.Context())
