@@ -19,6 +19,10 @@ and tools that keep none.
 **Cost.** Feature level 5. One log entry and two writes of the lease file per poll of a standby that receives writes. This was not timed. The changed timing exposed a race, in which a write
 that had waited for one directory marked its admitted copy as out of sync (`TestOutdatedOriginalDoesNotHideTheTakeoverOfItsCopy`). Each attempt now reads the candidate again.
 
+The seeded test of copies and rollbacks lost writes in at least 3 of 400 seeds with the first version. An outdated original had read a later counter than the holder, which took that for knowledge of its
+candidate's takeover. Any change of the standby's addresses could cause that before, and the sequence made it common. A later report now releases the holder only if it names another holder
+(`TestOriginalThatHasReadALaterLeaseDoesNotHideTheTakeoverOfItsCopy`).
+
 **Limit.** An image from after the last published value still passes, if the agent fails before the standby has been absent for 5 s. The coordinator and the image then have the same state
 as in a history without the later writes, in which the takeover is promised (`TestKnownBugDiskImageAfterTheLastWriteSequenceTakesOver`).
 

@@ -45,7 +45,8 @@ func (f leaseFile) isReportDue(index int) bool {
 	} else if peer.Report == nil {
 		return !f.HasPeerCopies
 	}
-	return peer.DirectoryId == f.CandidateID || peer.Report.Counter > f.Report.Counter
+	// Another directory of the peer can have read a later lease of this holder, and still have missed the candidate's takeover.
+	return peer.DirectoryId == f.CandidateID || peer.Report.Counter > f.Report.Counter && peer.Report.HolderDirectoryId != f.DirectoryID
 }
 
 // isComplete reports whether the directory of self has every confirmed write.
@@ -68,17 +69,21 @@ func decideAgentUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, instance
 	}
 }
 
-// decideStandbyUpdate returns the next update of a home in RoleStandby, or nil. isCopy is set for a copy that has never been synchronized,
-// and isHolderOff once the holder has had restartTimeout to start an agent.
-func decideStandbyUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, isCopy, isHolderOff bool) *apiv1.UpdateLeaseRequest {
-	standby := lease.GetStandby()
+// decideStandbyUpdate returns the next update of a home in RoleStandby, or nil. isHolderOff is set once the holder has had
+// restartTimeout to start an agent.
+func decideStandbyUpdate(lease *apiv1.AgentLease, self *apiv1.StudioHome, file leaseFile, isHolderOff bool) *apiv1.UpdateLeaseRequest {
+	standby, isCopy := lease.GetStandby(), file.DirectoryID != self.DirectoryId // Such a copy has never been synchronized.
 	switch {
 	case lease.IsSynchronized && standby.IsSameDirectory(self) && !lease.IsSynchronizedStandby(self):
 		return &apiv1.UpdateLeaseRequest{} // It marks this image as out of sync, until the agent has admitted it again.
 	case isCopy, lease.FindHome(self.KeyFingerprint) != int(1-lease.HolderIndex), lease.IsSynchronized && !standby.IsSameDirectory(self):
 		return nil // A copy must not take its original's addresses.
 	case lease.IsSynchronized && lease.IsExpired && (!lease.AwaitsAgent || isHolderOff):
-		return &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER, Standby: &apiv1.StudioHome{}}
+		request := &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER}
+		if !file.HasPeerCopies { // Otherwise, after a rollback, each of the two homes could wait for the other's report.
+			request.Standby = lease.GetHolder()
+		}
+		return request
 	default:
 		return decideAddressUpdate(standby, self)
 	}

@@ -70,7 +70,7 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 		h.setAddresses(standby.ListAddresses())
 		writeCount, isRaised := standby.GetWriteCount(), false
 		lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
-			request := decideStandbyUpdate(lease, h.describeSelf(), h.getFile().DirectoryID != h.directoryID, h.isHolderOff())
+			request := decideStandbyUpdate(lease, h.describeSelf(), h.getFile(), h.isHolderOff())
 			if request == nil && writeCount != publishedWriteCount && lease.IsSynchronizedStandby(h.describeSelf()) {
 				// The coordinator can then tell this directory from each earlier image of it. A takeover reports a failing disk.
 				if isRaised = h.updateFile(func(file *leaseFile) { file.WriteSequence++ }) == nil; isRaised {

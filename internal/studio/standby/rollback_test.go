@@ -324,3 +324,26 @@ func TestRandomFaultsAndDiskImagesLoseNoConfirmedWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestOriginalThatHasReadALaterLeaseDoesNotHideTheTakeoverOfItsCopy(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		desk.stop(false)
+		copied := getLocked(s, desk.copyDirectoryLocked)
+		copied.startProcess()
+		s.waitUntil(time.Minute, "the copy is in sync", func() bool { return s.lease.GetStandby().DirectoryId == copied.directoryID })
+		time.Sleep(time.Second)
+		s.runLocked(func() { desk.isOffLAN, laptop.isOffline = true, true })
+		desk.startProcess()
+		s.waitUntil(time.Minute, "the original has a later lease", func() bool { return desk.file.Report.Counter > laptop.file.Report.Counter })
+		desk.stop(false)
+		laptop.stop(false)
+		copied.waitForOwnWrite()
+		copied.stop(false)
+		s.runLocked(func() { s.restoreLeaseLocked(s.history[0]); laptop.isOffline = false })
+		desk.startProcess()
+		laptop.startProcess()
+		require.Zero(s.t, s.countWritesDuring(time.Minute))
+		copied.startProcess()
+		copied.waitForOwnWrite()
+	})
+}
