@@ -19,4 +19,4 @@ gives the same answer. Any version other than 1 is wrong in the first history, a
 
 That leaves refusing to show any live mix after every start without a connection. An owner could then neither list what has left the
 studio nor find the mix to veto, and both are promised offline. The agent trains on no such version.
-`TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects` remains an expected failure.
+`TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects` remains an expected failure, and docs/limits.md lists the limit.
