@@ -11,7 +11,7 @@ histories leave the same bytes in both homes, and a restore gives the same resul
 
 | Option | Problem |
 |---|---|
-| The session carries the cluster's time, and the store adds the offset | An agent writes before it connects, and the store's clock must not fall, because name revocations and the merge after a takeover compare versions across keys. A fast clock would stay fast in every home that has had a takeover. |
+| The session carries the cluster's time, and the store adds the offset | An agent writes before it connects, and after a takeover the store's clock must stay above all stored versions, because the merge compares them across keys. A fast clock would stay fast in every home that has had a takeover. |
 | Store the offset for the next start | It is wrong once the owner has corrected the clock. A cluster with a wrong clock would misorder homes whose own clocks are right. |
 | Order by the length of the commit point's log | An offline home's later change would lose against a connected home's earlier one, with correct clocks. |
 | Commit each change at the coordinator | It is exact for connected homes. It needs a new record format, a round trip for each change, and a rule beside uncommitted changes, which are again ordered by clocks. |

@@ -38,7 +38,9 @@ func indexSkippedScans(records map[uint64]*policypb.Record) map[uint64][]byte {
 }
 
 // LacksRecord reports whether the home neither has nor has skipped the record with id.
-func (p *Policy) LacksRecord(id uint64) bool { return p.Records[id] == nil && p.skippedScans[id] == nil }
+func (p *Policy) LacksRecord(id uint64) bool {
+	return p.Records[id] == nil && p.skippedScans[id] == nil
+}
 
 // LacksRecords reports whether LacksRecord holds for a committed record, even if the owner has confirmed every style since.
 func (p *Policy) LacksRecords() bool { return p.lacksRecords }

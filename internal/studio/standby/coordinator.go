@@ -183,7 +183,7 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 			file.RemovedKeys = append(slices.Clip(file.RemovedKeys), peer.KeyFingerprint)
 		}
 		file.Lease, file.CandidateID = stored, candidateID
-		if index := lease.FindHome(h.keyFingerprint); index >= 0 && !(lease.IsSynchronized && lease.GetStandby().IsSameDirectory(self)) {
+		if index := lease.FindHome(h.keyFingerprint); index >= 0 && (!lease.IsSynchronized || !lease.GetStandby().IsSameDirectory(self)) {
 			file.WriteSequence = max(file.WriteSequence, lease.Homes[index].WriteSequence) // An admission follows a comparison of the content.
 		}
 		if peer := file.getPeer(); peer == nil {
