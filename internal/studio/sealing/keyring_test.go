@@ -64,3 +64,17 @@ func TestMergedKeyringKeepsItsKeyAndOpensOlderMixes(t *testing.T) {
 	require.Equal(t, current.GetPublicKey(), merged.GetPublicKey())
 	require.True(t, merged.CanOpenHeads(newSpec("first", lost.GetPublicKey())))
 }
+
+func TestSuccessorTakesTheKeyThatARestoreHasReturnedToTheOtherHome(t *testing.T) {
+	lost, restored, successorHome := openKeyring(t, t.TempDir()), openKeyring(t, t.TempDir()), t.TempDir()
+	require.NoError(t, os.CopyFS(successorHome, os.DirFS(restored.home)))
+	require.NoError(t, MergeKeyrings(lost.home, restored.home))
+	content, err := os.ReadFile(GetKeyringPath(restored.home))
+	require.NoError(t, err)
+	for _, expectsChange := range []bool{true, false} {
+		hasChanged, err := AddKeys(content, successorHome)
+		require.NoError(t, err)
+		require.Equal(t, expectsChange, hasChanged)
+		require.Equal(t, lost.GetPublicKey(), openKeyring(t, successorHome).GetPublicKey())
+	}
+}

@@ -52,11 +52,11 @@ func AddKeys(content []byte, home string) (hasChanged bool, err error) {
 	return true, writeKeyringFile(home, merged)
 }
 
-// mergeKeyringFiles returns a file with the secrets of both. other has a secret. With isReplaceable, the key of other becomes current if
-// other lacks that of own.
+// mergeKeyringFiles returns a file with the secrets of both. other has a secret. With isReplaceable, the key of other becomes current
+// unless both began with the same one.
 func mergeKeyringFiles(own, other keyringFile, isReplaceable bool) (merged keyringFile, hasChanged bool) {
 	ownCount := len(own.Rotations) + 1
-	if len(own.Secrets) == 0 || (isReplaceable && !other.hasSecret(own.Secrets[0])) ||
+	if len(own.Secrets) == 0 || (isReplaceable && !bytes.Equal(other.Secrets[0], own.Secrets[0])) ||
 		(len(other.Rotations) >= ownCount && slices.EqualFunc(own.listSecrets()[:ownCount], other.listSecrets()[:ownCount], bytes.Equal)) {
 		own, other, hasChanged = other, own, true
 	}
