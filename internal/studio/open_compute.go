@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
@@ -17,8 +18,11 @@ func (a *Agent) openCompute() (err error) {
 		Home: a.config.Home, Studio: a.studio, Models: a.config.Models, PreparedModels: a.config.PreparedModels,
 		Data: a.config.Data, MaxScanInterval: dataScanInterval, Limits: &apiv1.ComputeLimits{},
 		WorkerListenAddress: a.config.WorkerListenAddress, KeyFingerprint: a.credentials.GetEnrollmentFingerprint(), Records: a.records,
-		Identity: styles.HomeIdentity{Own: a.credentials.GetIdentity().KeyFingerprint, Enrollment: a.credentials.GetEnrollmentFingerprint()},
-		Group:    a.group, Observer: a.config.Observer, Logger: a.logger,
+		Identity: styles.HomeIdentity{
+			Own: a.credentials.GetIdentity().KeyFingerprint, Enrollment: a.credentials.GetEnrollmentFingerprint(),
+			IsRestoredCopy: backup.HasOnlyRestoredState(a.config.Home),
+		},
+		Group: a.group, Observer: a.config.Observer, Logger: a.logger,
 		Decisions: a.decisions, GetFeatureLevel: a.client.GetFeatureLevel, OnStyleEnded: a.catalog.DeleteDescription,
 		ReportEvent:   func(kind, message string) { a.detector.ReportEvent(kind, message) },
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,

@@ -67,6 +67,8 @@ type Command struct {
 	// AddedStyle is the name of a new definition, and TakenLines holds the lines that it took, by the name of their definition.
 	AddedStyle string
 	TakenLines map[string][]string
+	// MinGeneration is a lower bound of the generation of AddedStyle.
+	MinGeneration uint32
 	// HeldPaths holds the name of a private style by each photo of AddedStyle that it listed and the owner did not name.
 	HeldPaths map[string]string
 	// RemovedStyle is the name of a definition whose pairs return to their previous styles.

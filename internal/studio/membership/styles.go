@@ -46,6 +46,9 @@ func (d *decider) createStyle(style *scannedStyle, isAdded bool) *pb.Style {
 	if previous := d.state.stylesByName[style.Name]; previous != nil {
 		record.Generation = previous.GetGeneration() + 1
 	}
+	if isAdded {
+		record.Generation = max(record.GetGeneration(), d.scan.Command.MinGeneration)
+	}
 	if isAdded || record.GetGeneration() > 0 {
 		d.decision.WithdrawnStyles = append(d.decision.WithdrawnStyles, style.Name)
 	}

@@ -23,8 +23,13 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-// HomeIdentity holds two key fingerprints. They are equal in the home that has joined the consortium, and differ in its standby.
-type HomeIdentity struct{ Own, Enrollment []byte }
+// HomeIdentity tells a studio's homes apart.
+type HomeIdentity struct {
+	// Own and Enrollment are key fingerprints. They are equal in the home that has joined the consortium, and differ in its standby.
+	Own, Enrollment []byte
+	// IsRestoredCopy is set if a restore has created the home, which has the key of its original.
+	IsRestoredCopy bool
+}
 
 // directoryRecord names a home by its key.
 type directoryRecord struct {
@@ -193,7 +198,8 @@ func (s *scanner) AdoptPairs(ctx context.Context) error {
 }
 
 // keepVanishedStyles marks the pairs of each style that has lost all of them as unreadable, unless the home's lease is confirmed. A
-// replaced agent may have resumed without its share, and its records would merge into the successor's.
+// replaced agent may have resumed without its share, and its records would merge into the successor's. A restored copy may run only
+// to recover a deleted item, on a machine that has never had the pairs.
 func (s *scanner) keepVanishedStyles(ctx context.Context, found *directoryScan, locations map[string]membership.StyleLocations) (isLeaseUnconfirmed bool) {
 	var vanishedPaths []string
 	for name, style := range locations {
@@ -206,13 +212,28 @@ func (s *scanner) keepVanishedStyles(ctx context.Context, found *directoryScan, 
 			vanishedPaths = append(vanishedPaths, photoPaths...)
 		}
 	}
-	if vanishedPaths = slices.DeleteFunc(vanishedPaths, found.isUnmounted); len(vanishedPaths) == 0 || s.config.Decisions.ConfirmLease(ctx) == nil {
+	reason := "it is missing, and the other home may have taken over"
+	if vanishedPaths = slices.DeleteFunc(vanishedPaths, found.isUnmounted); len(vanishedPaths) == 0 {
+		return false
+	} else if s.config.Identity.IsRestoredCopy && !found.hasHadPair() {
+		reason = "it is missing, and has not been copied to the data directory of this restored home"
+	} else if s.config.Decisions.ConfirmLease(ctx) == nil {
 		return false
 	}
 	for _, photoPath := range vanishedPaths {
-		found.listing.UnreadablePaths[photoPath] = pairfiles.Problem{Path: photoPath, Reason: "it is missing, and the other home may have taken over"}
+		found.listing.UnreadablePaths[photoPath] = pairfiles.Problem{Path: photoPath, Reason: reason}
 	}
 	return true
+}
+
+// hasHadPair reports whether the directory has a pair, or has had one that a style still uses.
+func (d *directoryScan) hasHadPair() bool {
+	for _, seen := range d.seenPairs {
+		if len(seen) > 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(d.identified, func(style pairfiles.IdentifiedStyle) bool { return len(style.Pairs) > 0 })
 }
 
 // omitPairs returns the styles without the outdated pairs, and adds those to the listing's problems.

@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
@@ -172,5 +174,57 @@ func TestMergedDeletionOfACutOffAgentStays(t *testing.T) {
 		f.advanceToNextScan()
 		require.Equal(t, token, f.decisions.GetPolicy().Point.GetToken())
 		require.Error(t, f.checkSources("", base.Sources))
+	})
+}
+
+func TestRestoredCopyRecordsNoDeletionUntilItsDirectoryHasHadAPair(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		original, recordCount := f.directory, len(f.decisions.GetPolicy().Records)
+		f.stopLibrary()
+		f.home, f.directory, f.identity.IsRestoredCopy = t.TempDir(), t.TempDir(), true
+		clearDirectory := func() {
+			for _, side := range []string{"photos", "sketches"} {
+				require.NoError(t, os.RemoveAll(filepath.Join(f.directory, side)))
+				require.NoError(t, os.Mkdir(filepath.Join(f.directory, side), 0o700))
+			}
+		}
+		clearDirectory()
+		f.restartLibrary()
+		f.advanceToNextScan()
+		require.Len(t, f.decisions.GetPolicy().Records, recordCount)
+
+		require.NoError(t, os.CopyFS(f.directory, os.DirFS(original)))
+		f.advanceToNextScan()
+		require.Len(t, f.decisions.GetPolicy().Membership.ListContentIDsInUse(""), pairCount)
+		clearDirectory()
+		f.advanceToNextScan()
+		require.Empty(t, f.decisions.GetPolicy().Membership.ListContentIDsInUse(""))
+	})
+}
+
+func TestStyleOfAHomeThatLacksRecordsRepeatsNoGeneration(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		backup := f.records.CopyToMemory()
+		addStyle := func() (generation uint32) {
+			require.NoError(t, f.DefineStyle(t.Context(), "owner", "capsule", []string{"photos/000001.png"}))
+			f.advanceToNextScan()
+			return f.decisions.GetPolicy().Membership.CountStyles("capsule")
+		}
+		require.Equal(t, uint32(1), addStyle())
+		require.NoError(t, f.RemoveStyle(t.Context(), "owner", "capsule"))
+		f.advanceToNextScan()
+		f.stopLibrary()
+		var err error
+		f.records = backup
+		f.decisions, err = decisions.Open(decisions.Config{Studio: "own", Store: backup, Coordinator: f.coordinator, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		f.decisions.BeginSession()
+		require.NoError(t, f.decisions.Synchronize(t.Context()))
+		f.restartLibrary()
+		require.Greater(t, addStyle(), uint32(1))
 	})
 }

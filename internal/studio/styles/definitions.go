@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
@@ -31,6 +32,10 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 		}
 		named := pairfiles.NewPathSet(pairfiles.MakePathsRelative(s.directory, paths))
 		command := membership.Command{AddedStyle: name, TakenLines: taken, HeldPaths: map[string]string{}}
+		if s.config.Decisions.GetPolicy().LacksRecords() {
+			// Those records may have styles of this name, which partners tell from the new one only by its higher generation.
+			command.MinGeneration = uint32(max(0, time.Now().Unix()))
+		}
 		for originName, lines := range taken {
 			// A scan drops the lines that the new file lists. It would keep those below them in force.
 			implied := pairfiles.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
