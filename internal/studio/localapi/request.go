@@ -32,6 +32,14 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	if err != nil {
 		return nil, err
 	}
+	plan, err := s.buildPlan(ctx, &s.catalog, request, isRepetition)
+	if err != nil || number != 0 || len(plan.GetRequestedWeights()) == 0 {
+		return plan, err
+	}
+	// A reused entry is no reason to lower a weight. The coordinator checks only that none is too high.
+	if err := s.fetchPartners(ctx, listStudios(request.GetWeights())); err != nil {
+		return nil, err
+	}
 	return s.buildPlan(ctx, &s.catalog, request, isRepetition)
 }
 

@@ -45,3 +45,18 @@ func TestRefreshOfAMixWithoutWeightsReturnsToEqualShares(t *testing.T) {
 	paris.refreshUnder(lagos, &apiv1.Terms{}, "first", "coats")
 	paris.requireShownShares(0.5, 0.5)
 }
+
+func TestReusedCatalogEntryLowersNoWeight(t *testing.T) {
+	studios := startStudios(t, "paris", "lagos")
+	paris, lagos := studios[0], studios[1]
+	paris.completeMix("first", listShares(0.6))
+	for _, terms := range []*apiv1.Terms{{MaxSharePercent: 10}, {MaxSharePercent: 20}, {}} {
+		lagos.shareUnder(true, terms)
+		coordinatortest.WaitUntil(t, "a plan has at most the allowed share", func() bool {
+			plan := studiotest.CallMethod(t, paris.PlanRepeatedMix, &apiv1.RepeatMixRequest{Mix: "first", Id: "second"})
+			expected := min(0.6, terms.GetMaxShare())
+			require.Greater(t, plan.GetWeights()[1].GetWeight(), expected-apiv1.ShareTolerance)
+			return plan.GetWeights()[1].GetWeight() < expected+apiv1.ShareTolerance
+		})
+	}
+}
