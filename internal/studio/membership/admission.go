@@ -170,7 +170,7 @@ func (a *admission) findBlocker() Verdict {
 		for index := range other.Pairs {
 			pair := &other.Pairs[index]
 			switch {
-			case pair.SketchDigest != "" || a.hasDecodedVersion(pair):
+			case pair.SketchDigest != "" || (a.hasDecodedVersion(pair) && !a.mayGetSignature(pair)):
 			case pair.IsUnreadable:
 				return newVerdict(Waiting, pb.Reason_REASON_UNREADABLE_STYLE, styleID, pair.Path)
 			case pair.IsPending:
@@ -198,4 +198,10 @@ func (d *decider) hasDecodedVersion(pair *Pair) bool {
 		return sketchKey(d.getPathIndex().recordedPairs[foldPath(pair.Path)].GetSketch()).isDigest()
 	}
 	return d.keysByContentID[pair.ContentID].isDigest()
+}
+
+// mayGetSignature reports whether a pair awaits a decoding, and the log has no signature of its sketch. Release 2f407166 computed none for
+// a small model.
+func (d *decider) mayGetSignature(pair *Pair) bool {
+	return pair.IsPending && !pair.IsUnreadable && pair.ContentID != 0 && d.state.signatures[d.keysByContentID[pair.ContentID]] == nil
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 type imageFile struct {
@@ -78,4 +80,17 @@ func TestCopiesOfAHeldPairAreHeldInEveryOrderOfDecoding(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestNewPairWaitsForTheSignatureThatAnEarlierReleaseOmitted(t *testing.T) {
+	s := newStudio(publicPath, secretPath)
+	s.runScan(func(scan *Scan) {
+		for _, style := range scan.Styles {
+			style.Pairs[0].Signature = nil
+		}
+	})
+	s.copyPairs(secretPath, targetPath, editSketch, replacePhoto)
+	s.runScan(hideDigests([]imageFile{{secretPath, true}}))
+	require.False(t, s.isUsed(targetPath))
+	s.requireVerdict(t, targetPath, "held RESEMBLANCE")
 }
