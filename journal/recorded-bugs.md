@@ -71,7 +71,7 @@ argues why no fix exists. **Open** means that no attempt is on record.
 | Standby | A token outlives its issuer or a suspension; copies on Windows; open files on Windows; witnesses | Fixed | standby-token-outlives-issuer, standby-on-other-systems.md, successor-is-no-witness |
 | Standby | `studio share` takes the store's lock; a merge leaves a key unused | Fixed | agent-refused-beside-a-command; `MergeKeyrings` |
 | Standby | A merge keeps one home's descriptions, orders names by the clock, and adds events that no hook gets | **Open** | |
-| Standby | A scan's record is lost on a full disk, so an outdated copy can match | **Open** | The error cannot block the scan, which may be a withdrawal. |
+| Standby | A scan's record is lost on a full disk, so an outdated copy can match | Fixed | small-leads-of-the-agent |
 | Standby | A truncated log repeats event numbers; a `takeover` event without a name after a join; a promoted copy's original never merges | **Open** | |
 | Standby | A standby that restores the other home's backup waits as a copy; a restore revives a removed one | Stated; fixed | docs/standby.md; rollback-loses-change-of-standby |
 | Guards | A designer reads the owner's events | Fixed | designer-reads-owner-events |

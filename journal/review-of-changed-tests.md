@@ -72,4 +72,5 @@ None had to be restored.
 ## The scripts of earlier bugs on b98bf908
 
 All 13 scripts of unusual inputs passed, and 149 of the 161 scripts of bugs. None showed its bug. Twelve failed in their setup: nine expect an unconfirmed restriction to exit with 0, two wait for
-feature level 4, and one was already outdated.
+feature level 4, and one was already outdated. Copies of those eleven passed on c97eedda. They accept that exit status only for the one call and its message, or wait for level 5.
+In one of the nine, nothing was cut off: with a delay of 1.1 s on the link, `studio pause` was not confirmed within its 5 s.

@@ -104,6 +104,7 @@ func (s *scanner) recordScan(identified []pairfiles.IdentifiedStyle) {
 	digest, byteDigest := computeScanDigests(identified)
 	if last := s.getLastChange(); !slices.Equal(last.Digest, digest) || !slices.Equal(last.ByteDigest, byteDigest) {
 		_ = s.config.Records.Update(func(batch *records.Batch) error { // A full disk must not block a withdrawal, and the store logs it.
+			batch.UseReserve()
 			directoryTable.Put(batch, s.config.Identity.formatKey(lastChangeKey), directoryRecord{s.config.Identity.Own, digest, byteDigest})
 			return nil
 		})
