@@ -85,7 +85,7 @@ func (l *AgentLease) ApplyUpdate(request *UpdateLeaseRequest) (*AgentLease, erro
 		if other := next.Homes[1-index]; other.Report == nil {
 			other.DirectoryId = cmp.Or(request.Standby.GetDirectoryId(), other.DirectoryId)
 		}
-		next.resolveReports()
+		next.resolveReports(request.RequiresHolderReport)
 	case LeaseAction_LEASE_ACTION_RELEASE:
 		next.Instance = 0
 	case LeaseAction_LEASE_ACTION_SET_SYNCHRONIZED:
@@ -127,18 +127,26 @@ func (l *AgentLease) setHolder(index int) {
 	}
 }
 
-func (l *AgentLease) resolveReports() {
-	if l.Homes[0].Report == nil || l.Homes[1].Report == nil {
-		return
-	}
-	index := 0
-	if l.Homes[1].Report.Counter > l.Homes[0].Report.Counter {
+// FindReportedHolder returns the holder that the report with the higher counter names. directoryID is 0 if that is unknown, as
+// without any report. The lease must have two homes.
+func (l *AgentLease) FindReportedHolder() (index int, directoryID uint64) {
+	if l.Homes[1].Report.GetCounter() > l.Homes[0].Report.GetCounter() {
 		index = 1
 	}
 	latest := l.Homes[index].Report
-	if !latest.IsHolder {
+	if !latest.GetIsHolder() {
 		index = 1 - index
 	}
-	l.Homes[index].DirectoryId = cmp.Or(latest.HolderDirectoryId, l.Homes[index].DirectoryId)
-	l.setHolder(index)
+	return index, latest.GetHolderDirectoryId()
+}
+
+func (l *AgentLease) resolveReports(requiresHolderReport bool) {
+	if l.Homes[0].Report == nil || l.Homes[1].Report == nil {
+		return
+	}
+	index, directoryID := l.FindReportedHolder()
+	if directoryID = cmp.Or(directoryID, l.Homes[index].DirectoryId); directoryID == l.Homes[index].DirectoryId || !requiresHolderReport {
+		l.Homes[index].DirectoryId = directoryID
+		l.setHolder(index)
+	}
 }

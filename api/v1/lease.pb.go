@@ -456,9 +456,11 @@ type UpdateLeaseRequest struct {
 	// For ADD_STANDBY and REPEAT_HOMES. For SET_SYNCHRONIZED, only directory_id is read, and 0 means out of sync.
 	// For a holder's REPORT, from feature level 5, directory_id is its last synchronized standby, which may then report although it is a copy.
 	// In a TAKE_OVER, from feature level 5, its presence leaves the previous holder synchronized, unless the lease awaits an agent.
-	Standby       *StudioHome `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Standby *StudioHome `protobuf:"bytes,7,opt,name=standby,proto3" json:"standby,omitempty"`
+	// For REPORT: the lease awaits reports until the directory that they name as the holder has sent one of them. Feature level 5.
+	RequiresHolderReport bool `protobuf:"varint,8,opt,name=requires_holder_report,json=requiresHolderReport,proto3" json:"requires_holder_report,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateLeaseRequest) Reset() {
@@ -540,6 +542,13 @@ func (x *UpdateLeaseRequest) GetStandby() *StudioHome {
 	return nil
 }
 
+func (x *UpdateLeaseRequest) GetRequiresHolderReport() bool {
+	if x != nil {
+		return x.RequiresHolderReport
+	}
+	return false
+}
+
 var File_api_v1_lease_proto protoreflect.FileDescriptor
 
 const file_api_v1_lease_proto_rawDesc = "" +
@@ -576,7 +585,7 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1b\n" +
 	"\tis_holder\x18\x02 \x01(\bR\bisHolder\x12.\n" +
 	"\x13holder_directory_id\x18\x03 \x01(\x06R\x11holderDirectoryId\"\x11\n" +
-	"\x0fGetLeaseRequest\"\xa7\x02\n" +
+	"\x0fGetLeaseRequest\"\xdd\x02\n" +
 	"\x12UpdateLeaseRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x06R\n" +
@@ -586,7 +595,8 @@ const file_api_v1_lease_proto_rawDesc = "" +
 	"\binstance\x18\x04 \x01(\x06R\binstance\x121\n" +
 	"\x06action\x18\x05 \x01(\x0e2\x19.sketchmix.v1.LeaseActionR\x06action\x12\"\n" +
 	"\fpredecessors\x18\x06 \x03(\x06R\fpredecessors\x122\n" +
-	"\astandby\x18\a \x01(\v2\x18.sketchmix.v1.StudioHomeR\astandby*\xaf\x02\n" +
+	"\astandby\x18\a \x01(\v2\x18.sketchmix.v1.StudioHomeR\astandby\x124\n" +
+	"\x16requires_holder_report\x18\b \x01(\bR\x14requiresHolderReport*\xaf\x02\n" +
 	"\vLeaseAction\x12\x1c\n" +
 	"\x18LEASE_ACTION_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14LEASE_ACTION_ACQUIRE\x10\x01\x12\x1a\n" +

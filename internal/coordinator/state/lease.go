@@ -119,6 +119,7 @@ func (t *transaction) updateLease(owner *studio, request *apiv1.UpdateLeaseReque
 // omitLevel5Fields returns request as a node of 2f407166 reads it.
 func omitLevel5Fields(request *apiv1.UpdateLeaseRequest) *apiv1.UpdateLeaseRequest {
 	request = request.CloneVT()
+	request.RequiresHolderReport = false
 	if request.Caller.WriteSequence = 0; request.Action == apiv1.LeaseAction_LEASE_ACTION_REPORT ||
 		request.Action == apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER {
 		request.Standby = nil

@@ -63,3 +63,24 @@ func TestTakeoverLeavesThePreviousHolderSynchronizedOnceFromLevel5(t *testing.T)
 	require.True(t, f.requireApplied(f.newUpdate(f.desk, 0, takeOverAction)).Lease.IsSynchronized)
 	require.False(t, f.requireApplied(f.newUpdate(f.laptop, 0, takeOverAction)).Lease.IsSynchronized)
 }
+
+func TestReportsOfOtherDirectoriesNameNoHolderFromLevel5(t *testing.T) {
+	for _, level := range []uint32{4, 5} {
+		f := newLeaseFixture(t)
+		f.requireApplied(newRaiseLevel(level))
+		f.restoreBackup(f.store)
+		sendReport := func(home *apiv1.StudioHome, directoryID uint64) {
+			report := &apiv1.LeaseReport{Counter: 9, IsHolder: home == f.laptop, HolderDirectoryId: f.laptop.DirectoryId}
+			update := f.newUpdate(&apiv1.StudioHome{KeyFingerprint: home.KeyFingerprint, DirectoryId: directoryID, Report: report}, 0, reportAction)
+			update.GetUpdateLease().RequiresHolderReport = true
+			f.requireApplied(update)
+		}
+		sendReport(f.laptop, 11)
+		sendReport(f.desk, f.desk.DirectoryId)
+		if require.Equal(t, level == 5, f.getLease().AwaitsReports); level == 5 {
+			sendReport(f.laptop, f.laptop.DirectoryId)
+		}
+		require.False(t, f.getLease().AwaitsReports)
+		require.Equal(t, f.laptop.DirectoryId, f.getLease().GetHolder().DirectoryId)
+	}
+}

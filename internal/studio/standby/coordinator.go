@@ -197,7 +197,9 @@ func (h *Home) storeLease(lease *apiv1.AgentLease, isOwnUpdate bool) error {
 		}
 		if isComplete(lease, self) {
 			file.CompleteTime, file.DirectoryID = time.Now(), h.directoryID
-		} else if lease.AwaitsReports && slices.ContainsFunc(lease.Homes, self.IsSameDirectory) {
+		} else if lease.AwaitsReports && slices.ContainsFunc(lease.Homes, func(home *apiv1.StudioHome) bool {
+			return home.IsSameDirectory(self) || home.Report.GetHolderDirectoryId() == h.directoryID
+		}) {
 			file.DirectoryID = h.directoryID // This copy was synchronized, and had not read that before the rollback.
 		}
 	})

@@ -33,13 +33,24 @@ func decideRole(file leaseFile, directoryID uint64) Role {
 	}
 }
 
-// isReportDue reports whether the directory of f must report as the home at index. A copy that has been synchronized replaces the report of
-// its outdated original, and the holder waits for that copy, which may have taken over.
+// mayReport reports whether the home at index has no report, or one that the directory of f must replace: that of an outdated directory
+// with its key, or any other once it is named as the holder. Only the holder knows its candidate.
+func (f leaseFile) mayReport(index int) bool {
+	own := f.Lease.Homes[index]
+	if _, holderID := f.Lease.FindReportedHolder(); own.Report == nil || holderID == f.DirectoryID {
+		return own.Report == nil || own.DirectoryId != f.DirectoryID
+	} else if own.DirectoryId == f.DirectoryID || own.DirectoryId == f.HolderDirectoryID {
+		return false
+	}
+	return own.Report.Counter < f.Report.GetCounter() || own.Report.Counter == f.Report.GetCounter() && f.CandidateID == f.DirectoryID
+}
+
+// isReportDue reports whether the directory of f must report as the home at index. The holder waits for its candidate, which may have
+// taken over.
 func (f leaseFile) isReportDue(index int) bool {
-	own, peer := f.Lease.Homes[index], f.Lease.Homes[1-index]
-	if own.Report != nil {
-		return own.DirectoryId != f.DirectoryID &&
-			(own.Report.Counter < f.Report.GetCounter() || own.Report.Counter == f.Report.GetCounter() && f.CandidateID == f.DirectoryID)
+	peer := f.Lease.Homes[1-index]
+	if !f.mayReport(index) {
+		return false
 	} else if !f.Report.GetIsHolder() || f.CandidateID == 0 || f.CandidateID == f.DirectoryID { // The latter is a successor without its first update.
 		return true
 	} else if peer.Report == nil {

@@ -131,7 +131,7 @@ func (h *Home) Report(ctx context.Context) error {
 		if h.GetRole() != RoleReporter || lease.Generation != generation {
 			return nil
 		}
-		request := &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_REPORT}
+		request := &apiv1.UpdateLeaseRequest{Action: apiv1.LeaseAction_LEASE_ACTION_REPORT, RequiresHolderReport: true}
 		if file := h.getFile(); file.Report.GetIsHolder() && file.CandidateID != h.directoryID {
 			request.Standby = &apiv1.StudioHome{DirectoryId: cmp.Or(file.CandidateID, file.PeerDirectoryID)}
 		}

@@ -70,7 +70,7 @@ func (h *Home) repeatStoredChange(ctx context.Context, lease *apiv1.AgentLease) 
 func (h *Home) endFollowingCandidacy(ctx context.Context, current *term) {
 	isWaitingFor := func(file leaseFile, directoryID uint64) bool {
 		return file.Lease.GetAwaitsReports() && directoryID != 0 && file.CandidateID == directoryID &&
-			file.Lease.Homes[file.Lease.FindHome(h.keyFingerprint)].Report == nil
+			file.mayReport(file.Lease.FindHome(h.keyFingerprint))
 	}
 	if file := h.getFile(); !isWaitingFor(file, file.CandidateID) {
 		return

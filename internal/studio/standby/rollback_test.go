@@ -347,3 +347,41 @@ func TestOriginalThatHasReadALaterLeaseDoesNotHideTheTakeoverOfItsCopy(t *testin
 		copied.waitForOwnWrite()
 	})
 }
+
+func TestOutdatedDirectoriesOfBothHomesDoNotHideATakeover(t *testing.T) {
+	for _, isHolderSecond := range []bool{false, true} {
+		t.Run(fmt.Sprint(isHolderSecond), func(t *testing.T) {
+			runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+				replaceByCopy := func(original *machine) *machine {
+					time.Sleep(2 * agentPollInterval)
+					original.stop(false)
+					copied := getLocked(s, original.copyDirectoryLocked)
+					copied.startProcess()
+					s.waitUntil(time.Minute, "the copy is in sync", func() bool { return s.lease.GetStandby().DirectoryId == copied.directoryID })
+					time.Sleep(2 * agentPollInterval)
+					return copied
+				}
+				holder := replaceByCopy(desk)
+				laptop.stop(true)
+				holder.waitForOwnWrite()
+				laptop.startProcess()
+				successor := replaceByCopy(laptop)
+				holder.stop(false)
+				successor.waitForOwnWrite()
+				successor.stop(false)
+				s.runLocked(func() { s.restoreLeaseLocked(s.history[0]) })
+
+				order := []*machine{desk, laptop, holder}
+				if isHolderSecond {
+					order = []*machine{desk, holder, laptop}
+				}
+				for _, started := range order {
+					started.startProcess()
+					require.Zero(s.t, s.countWritesDuring(time.Minute))
+				}
+				successor.startProcess()
+				successor.waitForOwnWrite()
+			})
+		})
+	}
+}
