@@ -107,13 +107,14 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 		index.SidesProblem = layoutProblems[0].Reason
 	}
 	pairs, sketchDigests := make([]loadedPair, len(files)), make([][sha256.Size]byte, len(files))
+	hasExchangedFormats := s.buildFormatMatcher()
 	err := options.processPairs(ctx, len(files), func(ctx context.Context, position int) error {
 		var pair loadedPair
 		if s.selection.isRetained(files[position]) {
 			pair = s.hashRetainedPair(files[position])
 		} else {
 			pair = loadPair(ctx, s.directory, files[position], options)
-			if pair.checkSides(options); pair.isComplete() {
+			if pair.checkSides(options, hasExchangedFormats(files[position])); pair.isComplete() {
 				sketchDigests[position] = sha256.Sum256(pair.images[sketchSide].Pixels)
 			}
 		}

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
+	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/cleanup"
@@ -25,6 +27,8 @@ const (
 	minScanPaperShare, maxPaperDarkness = 0.5, 8
 	// minDirectoryPairCount is the number of pairs from which a directory is judged as a whole.
 	minDirectoryPairCount = 4
+	// usualFormatFactor is how much more often than their reverse the usual file extensions of a style's two sides occur.
+	usualFormatFactor = 4
 
 	swapRemedy = "correct the files or the declared photo side; if both are right, run `sketchmix studio sides --release PATH` " +
 		"with this path or its directory"
@@ -32,8 +36,27 @@ const (
 
 var errSwappedPair = errors.New("the sides look swapped, because the photo is an outline on paper and the sketch is not; " + swapRemedy)
 
-// checkSides sets looksSwapped from the pair's own pixels.
-func (p *loadedPair) checkSides(options LoadOptions) {
+// buildFormatMatcher returns a function that reports whether a pair's photo has the usual file extension of the style's sketches, and its
+// sketch that of the photos.
+func (s *Style) buildFormatMatcher() (hasExchangedFormats func(filePair) bool) {
+	getExtensions := func(files filePair) (extensions [sideCount]string) {
+		for side, file := range files {
+			extensions[side] = strings.ToLower(path.Ext(file.path))
+		}
+		return extensions
+	}
+	pairCounts := map[[sideCount]string]int{}
+	for _, files := range slices.Concat(s.pairs, s.excludedPairs) {
+		pairCounts[getExtensions(files)]++
+	}
+	return func(files filePair) bool {
+		extensions := getExtensions(files)
+		return pairCounts[[sideCount]string{extensions[1], extensions[0]}] >= usualFormatFactor*pairCounts[extensions]
+	}
+}
+
+// checkSides sets looksSwapped from the pair's own pixels, of which a weaker cue suffices with hasExchangedFormats.
+func (p *loadedPair) checkSides(options LoadOptions, hasExchangedFormats bool) {
 	photo, sketch := p.images[photoSide], p.images[sketchSide]
 	if photo == nil || (sketch == nil && !errors.Is(p.failures[sketchSide], cleanup.ErrNotOnLightPaper)) {
 		return
@@ -44,6 +67,9 @@ func (p *loadedPair) checkSides(options LoadOptions) {
 	}
 	share := cleanup.MeasureOutlineShare(luminances, options.Size)
 	p.looksSwapped = share >= minOutlineShare && (sketch == nil || cleanup.MeasureOutlineShare(dataset.InvertPixels(sketch.Pixels), options.Size) < share/2)
+	if !p.looksSwapped && hasExchangedFormats {
+		p.looksSwapped = sketch == nil || share > cleanup.MeasureOutlineShare(dataset.InvertPixels(sketch.Pixels), options.Size)
+	}
 	if !p.looksSwapped && sketch != nil && share >= minTonedOutlineShare && options.Size >= minBackdropImageSize {
 		p.looksSwapped = measureBorderShare(dataset.InvertPixels(luminances), options.Size, maxBlankDarkness) <= maxBlankBorderShare &&
 			measureBorderShare(sketch.Pixels, options.Size, minBackdropDarkness) > minBackdropBorderShare && measurePaperShare(sketch.Pixels) < minScanPaperShare

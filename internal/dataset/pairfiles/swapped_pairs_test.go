@@ -189,6 +189,29 @@ func TestCutOutPhotoIsUsedBesideAShadowedScan(t *testing.T) {
 	require.Len(t, index.Entries, 1)
 }
 
+func TestExchangedFileFormatsShowASwappedPair(t *testing.T) {
+	t.Parallel()
+	photo := datasettest.EncodePNG(t, drawGarment(255, color.Gray{120}, createFill(120)))
+	sketch := datasettest.EncodePNG(t, datasettest.DrawGray(96, 128, func(x, y int) uint8 {
+		if (x == 20 || x == 76) && y > 20 && y < 90 || y == 20 && x > 20 && x < 76 || y == 110 && x > 60 && x < 90 {
+			return 0
+		}
+		return 255
+	}))
+	directory := t.TempDir()
+	writePair := func(photoName, sketchName string, photoContent, sketchContent []byte) {
+		writeFile(t, directory, "photos/"+photoName, photoContent)
+		writeFile(t, directory, "sketches/"+sketchName, sketchContent)
+	}
+	writePair("swapped.png", "swapped.jpg", sketch, photo)
+	writePair("converted.png", "converted.jpg", photo, sketch)
+	require.Empty(t, importStyle(t, scanListing(t, directory).Styles[0], 64).Problems, "the pixels alone do not show it")
+	for index := range 2 * usualFormatFactor {
+		writePair(fmt.Sprint(index, ".jpg"), fmt.Sprint(index, ".png"), photo, sketch)
+	}
+	require.Equal(t, []Problem{newProblem("photos/swapped.png", errSwappedPair)}, importStyle(t, scanListing(t, directory).Styles[0], 64).Problems)
+}
+
 func TestKnownBugSwappedPipedGarmentIsUsed(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
