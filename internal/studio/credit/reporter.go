@@ -43,6 +43,8 @@ type Reporter struct {
 	mutex sync.Mutex
 	// unsaved holds the increments that the table lacks.
 	unsaved map[useKey]*apiv1.DailyUse
+	// pageSketches have not been compared with countedTable yet.
+	pageSketches []pageSketch
 	// unreported holds the stored totals that this process has not reported.
 	unreported map[useKey]*apiv1.DailyUse
 	// initialTotals holds each stored total before this process first raised it, and nil once recoverLostCounts has compared that.
@@ -82,11 +84,15 @@ func (r *Reporter) AddSketches(mix uint64, shares map[string]float64, sketchCoun
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for label, share := range shares {
-		if parts := uint64(sketchCount) * uint64(math.Round(share*apiv1.PartsPerSketch)); parts > 0 {
+		if parts := uint64(sketchCount) * convertShare(share); parts > 0 {
 			increment := r.getIncrementLocked(label, getToday())
 			increment.SketchSharePpm, increment.Mix = increment.GetSketchSharePpm()+parts, mix
 		}
 	}
+}
+
+func convertShare(share float64) (parts uint64) {
+	return uint64(math.Round(share * apiv1.PartsPerSketch))
 }
 
 // AddExport durably counts an export for each style of the generator of mix, whatever its share, because the file can draw each unmixed.
@@ -139,13 +145,18 @@ func subtractCounts(total, other *apiv1.DailyUse) *apiv1.DailyUse {
 // SaveCounts stores the counts before their interval has ended.
 func (r *Reporter) SaveCounts() error {
 	r.mutex.Lock()
-	increments := r.unsaved
-	r.unsaved = map[useKey]*apiv1.DailyUse{}
+	sketches, hasIncrements := r.pageSketches, len(r.unsaved) > 0
+	r.pageSketches = nil
 	r.mutex.Unlock()
-	if len(increments) == 0 {
+	if len(sketches) == 0 && !hasIncrements {
 		return nil
 	}
 	return r.store.Update(func(batch *records.Batch) error {
+		r.countPageSketches(batch, sketches)
+		r.mutex.Lock()
+		increments := r.unsaved
+		r.unsaved = map[useKey]*apiv1.DailyUse{}
+		r.mutex.Unlock()
 		for key, increment := range increments {
 			stored, _, _ := useTable.Get(batch, key.label) // An unreadable record is replaced.
 			days, total := addIncrement(stored.GetUses(), increment)

@@ -122,3 +122,18 @@ func TestMixThatEndsDuringAReportCountsBesideTheLostOnes(t *testing.T) {
 		require.EqualValues(t, 4, coordinator.storedMixCount.Load())
 	})
 }
+
+func TestPageSketchCountsOnceAcrossRestarts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		coordinator, home := new(fakeCoordinator), t.TempDir()
+		for range 2 {
+			runReporter(t, home, coordinator, func(reporter *Reporter) {
+				for _, photo := range []string{"coat", "shirt", "coat"} {
+					reporter.AddPageSketch(7, map[string]float64{"a": 0.5, "b/flats": 0.5}, 0, []byte(photo))
+				}
+				time.Sleep(time.Minute)
+				require.EqualValues(t, apiv1.PartsPerSketch, coordinator.storedParts.Load())
+			})
+		}
+	})
+}

@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"context"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +17,23 @@ func (s *agentService) ListCredits(
 		func(ctx context.Context) (*apiv1.ListCreditsResponse, error) {
 			return s.client.ListCredits(ctx, request.Msg)
 		}))
+}
+
+// creditSketches counts each sketch that a program has drawn, and those of a page once. Only browsers send Sec-Fetch-Mode.
+func (s *Server) creditSketches(request *connect.Request[apiv1.DrawRequest], response *apiv1.DrawResponse, shares map[string]float64) {
+	photos := slices.Clone(request.Msg.GetPhotos())
+	for _, id := range request.Msg.GetPhotoIds() {
+		photos = append(photos, []byte(id))
+	}
+	for index, sketch := range response.GetSketches() {
+		switch {
+		case sketch.GetError() != "":
+		case request.Header().Get("Sec-Fetch-Mode") != "":
+			s.credits.AddPageSketch(response.GetMix(), shares, request.Msg.GetSeed(), photos[index])
+		default:
+			s.credits.AddSketches(response.GetMix(), shares, 1)
+		}
+	}
 }
 
 // SaveCredits precedes a handover, after which the standby gets no write. The store logs a failure.

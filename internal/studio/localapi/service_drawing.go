@@ -158,8 +158,7 @@ func (s *agentService) drawSketches(ctx context.Context, request *connect.Reques
 	return buildResponse(response, s.visitGenerator(ctx, found, func(generator *drawing.Generator) (err error) {
 		generator = generator.WithoutStyles(s.listWithdrawnStyles(found.spec)...)
 		response.Sketches, err = generator.DrawSketches(ctx, request.Msg, s.getPhotoSource(ctx))
-		drawn := slices.DeleteFunc(slices.Clone(response.GetSketches()), func(sketch *apiv1.Sketch) bool { return sketch.GetError() != "" })
-		s.credits.AddSketches(found.key.mix, generator.ComputeShares(request.Msg.GetWeights()), len(drawn))
+		s.creditSketches(request, response, generator.ComputeShares(request.Msg.GetWeights()))
 		return err
 	}))
 }
