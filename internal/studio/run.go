@@ -48,7 +48,7 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 	if r.credentials, err = pki.OpenRoleCredentials(config.Home, pki.RoleStudio); err != nil {
 		return err
 	}
-	r.config.roleTraffic = new(roleTraffic)
+	r.config.roleTraffic = &roleTraffic{home: config.Home}
 	if r.dial, err = client.NewCountingDialer(config.ProxyURL, &client.ByteCounts{PrepareWrite: r.config.roleTraffic.countWrite}); err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func OpenHomeService(home string) (apiv1connect.AgentServiceClient, error) {
 		url, token, err := agentclient.ReadAddress(home)
 		return agentclient.NewForStandby(url, token), err
 	}
-	dial, err := client.NewDialer(credentials.GetProfile().GetAgentProxyURL())
+	dial, err := client.NewCountingDialer(credentials.GetProfile().GetAgentProxyURL(), &client.ByteCounts{PrepareWrite: (&roleTraffic{home: home}).countWrite})
 	return localapi.NewHomeClient(func(_ context.Context, use func(localapi.Home) error) error {
 		return useRecords(home, func(tables *records.Store) error { return useHome(home, tables, credentials, dial, use) })
 	}), err

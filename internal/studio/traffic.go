@@ -2,12 +2,17 @@ package studio
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 const (
@@ -31,10 +36,40 @@ func (a *Agent) runLedgerLoop(ctx context.Context) error {
 
 // roleTraffic adds what a home sends outside its agent's client, such as the lease's calls, to the agent's byte counter and so to its ledger.
 type roleTraffic struct {
+	// home is empty for an agent that has no other connection.
+	home string
+
 	mutex sync.Mutex // guards the fields below
-	// agent is nil unless a ledger is open. pendingBytes were sent without one, and enter the next.
+	// agent is nil unless a ledger is open. pendingBytes were sent without one, also by earlier processes, and enter the next.
 	agent        *Agent
 	pendingBytes uint64
+	isLoaded     bool
+}
+
+// getPendingPath returns the file that holds pendingBytes as 8 bytes in little-endian order.
+func (t *roleTraffic) getPendingPath() string {
+	return filepath.Join(pki.GetStateDirectory(t.home), "pending-traffic-v1")
+}
+
+// loadPendingLocked is deferred to the first use, because the process has no lock of the home when it creates t.
+func (t *roleTraffic) loadPendingLocked() {
+	if t.isLoaded || t.home == "" {
+		return
+	}
+	if encoded, _ := os.ReadFile(t.getPendingPath()); len(encoded) == binary.Size(t.pendingBytes) {
+		t.pendingBytes += binary.LittleEndian.Uint64(encoded)
+	}
+	t.isLoaded = true
+}
+
+// storePendingLocked neither syncs nor fails, because no disk may delay a withdrawal or a takeover.
+func (t *roleTraffic) storePendingLocked() {
+	if t.home == "" {
+		return
+	}
+	if file, err := os.OpenFile(t.getPendingPath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_ = errors.Join(binary.Write(file, binary.LittleEndian, t.pendingBytes), file.Close())
+	}
 }
 
 // countWrite is a client.ByteCounts.PrepareWrite. It never fails, because an agent whose store has failed must hand over its lease.
@@ -42,7 +77,9 @@ func (t *roleTraffic) countWrite(sizeBytes int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.agent == nil {
+		t.loadPendingLocked()
 		t.pendingBytes += uint64(sizeBytes)
+		t.storePendingLocked()
 		return nil
 	}
 	_ = t.agent.byteCounts.PrepareWrite(sizeBytes)
@@ -54,9 +91,15 @@ func (t *roleTraffic) countWrite(sizeBytes int) error {
 func (t *roleTraffic) setAgent(agent *Agent) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.agent = agent; agent != nil {
+	if t.agent = agent; agent == nil {
+		return
+	}
+	if t.loadPendingLocked(); t.pendingBytes > 0 {
 		agent.byteCounts.Sent.Add(t.pendingBytes)
-		t.pendingBytes = 0
+		if agent.ledger.Flush(time.Now()) == nil { // Otherwise the next agent counts them again.
+			t.pendingBytes = 0
+			t.storePendingLocked()
+		}
 	}
 }
 

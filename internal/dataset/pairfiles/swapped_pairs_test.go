@@ -193,7 +193,7 @@ func TestExchangedFileFormatsShowASwappedPair(t *testing.T) {
 	t.Parallel()
 	photo := datasettest.EncodePNG(t, drawGarment(255, color.Gray{120}, createFill(120)))
 	sketch := datasettest.EncodePNG(t, datasettest.DrawGray(96, 128, func(x, y int) uint8 {
-		if (x == 20 || x == 76) && y > 20 && y < 90 || y == 20 && x > 20 && x < 76 || y == 110 && x > 60 && x < 90 {
+		if (x == 20 || x == 76) && y > 20 && y < 90 || y == 20 && x > 20 && x < 76 || y >= 70 && y < 110 && x >= 20 && x <= 76 {
 			return 0
 		}
 		return 255
