@@ -9,6 +9,7 @@ import (
 	"log"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/ablation"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
@@ -35,6 +36,17 @@ func main() {
 	}
 }
 
+// renderPairs repeats the gray photos in each channel of the model.
+func renderPairs(config *gan.Config, source synthetic.Studio, count int) *dataset.Pairs {
+	channelCount := dataset.GetModelChannelCount(config.ImageSize)
+	gray, pairs := source.RenderPairs(count, config.ImageSize), dataset.NewPairsWithChannels(count, config.ImageSize, channelCount)
+	for index := range pairs.Photos {
+		pairs.Photos[index] = gray.Photos[index/channelCount]
+	}
+	pairs.Sketches = gray.Sketches
+	return pairs
+}
+
 func visitMark(sketches []uint8, size int, visit func(pixel *uint8)) {
 	side := size / markDivisor
 	for index := range sketches {
@@ -56,7 +68,7 @@ func measureCohort(ctx context.Context, config *gan.Config, cohort int) error {
 	var studios []*ablation.Studio
 	for index := range substituteIndex + 1 {
 		source := synthetic.NewStudio(1, 4*cohort+index)
-		pairs := source.RenderPairs(pairCount, size)
+		pairs := renderPairs(config, source, pairCount)
 		for pairIndex := 0; index == withdrawnIndex && pairIndex < pairCount; pairIndex++ {
 			visitMark(pairs.GetSketch(pairIndex), size, func(pixel *uint8) { *pixel = 255 })
 		}
@@ -66,18 +78,14 @@ func measureCohort(ctx context.Context, config *gan.Config, cohort int) error {
 		}
 		studios = append(studios, studio)
 	}
-	var photos []uint8
-	evaluation := synthetic.NewStudio(2, cohort).RenderPairs(photoCount, size)
-	for index := range photoCount {
-		photos = append(photos, evaluation.GetPhoto(index)...)
-	}
+	evaluation := renderPairs(config, synthetic.NewStudio(2, cohort), photoCount)
 	// sketches is by the third member, and then has the remaining partner's style and the third's.
 	var sketches [2][2][]uint8
 	for variant, third := range studios[withdrawnIndex:] {
 		mix := ablation.Mix{Config: config, Seed: 1, Studios: []*ablation.Studio{studios[0], studios[1], third}, Weights: []float64{0.4, 0.3, 0.3}}
 		generator, _, err := mix.Run(ctx)
 		for partner := 0; partner < 2 && err == nil; partner++ {
-			sketches[variant][partner], err = generator.Draw(photos, map[string]float64{ablation.GetStudioName(1 + partner): 1}, 1)
+			sketches[variant][partner], err = generator.Draw(evaluation.Photos, map[string]float64{ablation.GetStudioName(1 + partner): 1}, 1)
 		}
 		if err != nil {
 			return err
