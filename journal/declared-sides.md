@@ -61,4 +61,17 @@ for a swapped sketch with a shadow (10 of 282). Asking again for the sides that 
 | Less than 50% blank, as implemented | 1,251 | 7 |
 | Less than 60% blank | 1,253 | 33 |
 
+**File extensions as a third cue.** If a pair's two extensions are the reverse of those of at least 4 times as many pairs, any larger outline share of its photo suffices.
+That depends on other pairs, but only on their names. The data was 10 freehand styles on real photos, each with 125 pairs of JPEG photos and PNG sketches, 15 swapped pairs,
+and 15 correct ones with a PNG photo and a JPEG sketch. Cut-outs, paintings and shadows were made by filters. The cue applies to no other pair. Before and after, of 150:
+
+| The 30 pairs have | Swapped, found | Correct with reversed extensions, skipped |
+|---|---|---|
+| Photos as taken | 144, 150 | 0, 0 |
+| Cut-out photos | 134, 150 | 0, 1 |
+| Paintings | 82, 136 | 54, 107 |
+| Scans with a shadow | 56, 145 | 11, 128 |
+
+The last column is the cost. Such a pair is named and can be released, whereas a missed one uses a sketch as a photo. `TestExchangedFileFormatsShowASwappedPair` covers the cue.
+
 **minority/01 stays.** A white garment with dark piping is an outline on paper, and a painting is a filled shape. Each looser rule skipped more correct pairs.

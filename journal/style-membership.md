@@ -135,5 +135,13 @@ holds 3. Of 100 polygons it finds 92 instead of 94 crops, and 90 instead of 96 r
 
 ## Open
 
-- A local edit together with a crop or a new scan moves every tile, so only the hash around the ink can find it.
+- A local edit together with a crop or a new scan moves every tile, so only the hash around the ink can find it. Three prototypes gave the new sketch several such hashes.
+  The data was 10 freehand styles, half private, with a stroke of 2% of the sheet's width and a crop of 1 to 5% per side. None held any of 1,077 unrelated sketches.
+
+  | Hashes | Found of 500, straight stroke | Curved stroke | Why it was not built |
+  |---|---|---|---|
+  | The present ones | 40 | 30 | |
+  | 27 or 125 centers and scales | 125, 235 | Not run | 16 KB per sketch, and 125 times the search, for less than half |
+  | Ink clipped at 3 levels | 88 | 68 | It gains too little for a new stored signature |
+  | Also without the strongest straight line | 353 | 88 | It fits only the test's straight stroke |
 - `studio uses` still derives predecessors from the revisions, now also by pixel digest and resemblance.

@@ -56,3 +56,17 @@ rows that one studio can write. An unnamed holder of a style that has since been
 A crash still loses up to 2 s of sketches, but no export, which is synced before its response. Syncing each drawing call took 1.7 to 3.1 ms (3 runs
 of 200 calls, two styles with 40 days, on a loaded host). It would also make each move of a page's slider wait for the disk, the store's
 other writers and the standby, so it was not adopted.
+
+## What remains of a withdrawn style
+
+The other generators of a mix were trained against an average that had the withdrawn deposit (R5). `internal/lab/withdrawnshare` trains a mix of three twice, with a marked
+third member and with a substitute, and regresses the change of the remaining partner's sketches on that of the third's. The styles are synthetic, with 1,000 pairs each.
+
+| Pixels | Cohorts | Share of the withdrawn style | Mark in its own sketches | Largest change of that area in the remaining ones |
+|---|---|---|---|---|
+| 16 | 10 | 0.0 to 3.3% | 0.72 to 0.92 | 0.013 |
+| 32 | 10 | -0.1 to 1.4% | 0.76 to 0.87 | 0.004 |
+| 128 | 3 | -0.1 to 0.0% | 0.81 to 0.89 | 0.001 |
+
+So the influence exists, and draws neither the style nor the mark. Live rounds, 256 pixels and real photos were not measured. Ending every partner's style with one withdrawal would be
+simple, but one studio could then end the styles that others still share, and a mix could not draw until its refresh. R5 is therefore listed as a limit.

@@ -10,3 +10,4 @@ edited-and-moved. Found by a model that reviewed the earlier fixes.
 - **Rejected.** Linking every added pair to every deleted one, or to one of the same file name, would name holders that received nothing. Inodes do not survive an editor's save or a copy.
 - **Cost.** One more pass over the histories per query. A plain deletion or edit also causes the notice. The holders of an uncertain mix are listed only for the old path.
 - **Test.** `TestRevisionOfAnEditedAndMovedPairIsUncertain`, `TestUsesNameTheMixOfAPairThatWasEditedAndMovedAsUncertain`, `TestUsesFollowAMovedPairWithOneEditedFile`, and for the open case `TestKnownBugUsesMissAMovedPairWhoseFilesAreBothReplaced`.
+- **Listed as a limit.** A redrawn sketch with its old photo in another style likewise equals a deletion and another designer's tracing.
