@@ -67,7 +67,7 @@ func Open(config Config) (*Node, error) {
 		submitted: make(chan struct{}, 1),
 	}
 	node.transport = transport.NewTransport(transport.Config{
-		Name: config.Name, Listener: config.Listener, Dial: config.Dial, Logger: config.Logger,
+		Name: config.Name, Listener: config.Listener, Dial: config.Dial, Logger: config.Logger, SpillDirectory: config.DataDirectory,
 		ServerTLS: config.ServerTLS, GetClientTLS: config.GetClientTLS, GetPeerName: config.GetPeerName,
 		OnMessage: func(message protocol.Message) {
 			node.driver.Load().postInput(func(core *protocol.Core) { core.HandleMessage(message) })

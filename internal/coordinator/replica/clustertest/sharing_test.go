@@ -21,7 +21,7 @@ type connection struct {
 func (p *process) getConnection(peerName string) *connection {
 	if p.connections[peerName] == nil {
 		p.connections[peerName] = &connection{
-			encoder: sharing.Encoder{Cache: p.sharedEntries, PeerName: peerName}, decoder: sharing.Decoder{Cache: p.sharedEntries},
+			encoder: sharing.Encoder{Cache: p.sharedEntries}, decoder: sharing.Decoder{Cache: p.sharedEntries},
 		}
 		p.connections[peerName].encoder.StartConnection()
 	}

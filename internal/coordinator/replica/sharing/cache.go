@@ -8,6 +8,7 @@ package sharing
 
 import (
 	"encoding/binary"
+	"os"
 	"sync"
 	"time"
 
@@ -25,12 +26,12 @@ const (
 
 	// MinSharedBytes is the size from which a proposal's bytes cost more than its additional messages.
 	MinSharedBytes = 8 << 10
-	// maxCopyBytes and copyLifetime bound the copies that wait for their references. A follower that lags by more needs
-	// whole entries, and never catches up if its connection to the leader is slower than all uploads together.
+	// maxCopyBytes bounds the copies that wait for their references in memory.
 	maxCopyBytes = 384 << 20
-	copyLifetime = 2 * time.Minute
-	// maxEntryCount bounds the records of entries without data. That many have at least maxCopyBytes.
-	maxEntryCount = maxCopyBytes / MinSharedBytes
+	// A copy is kept until maxLagBytes of later ones have arrived, or for copyLifetime. The leader's log has no more for a follower, which
+	// then gets a snapshot.
+	maxLagBytes  = 2 << 30
+	copyLifetime = 2 * time.Hour
 	// stableConnectionDuration with references shows that a connection's failure was a single one.
 	stableConnectionDuration = 10 * time.Second
 	// copyTimeout bounds the wait for one copy, and maxReferenceLag the delay that a slow connection can accumulate.
@@ -58,38 +59,36 @@ func (c *Cache) findSharedProposal(message protocol.Message) *raftpb.Entry {
 	return nil
 }
 
-// sharedEntry is a copy on a follower, or on the leader the record that the followers have one.
-type sharedEntry struct {
-	id        batchID
-	addedTime time.Time
-	// precedingBytes is the leader's proposedBytes before this entry.
-	precedingBytes int64
-	// data is nil on the leader, and once it was taken.
-	data []byte
-	// referencedPeers is nil on a follower. A peer takes its copy only once, so a repeated append has the whole entry.
-	referencedPeers map[string]bool
-}
-
-// Cache holds the recent shared entries.
+// Cache holds the shared entries that no append has had yet.
 type Cache struct {
-	minBytes int
-	getTime  func() time.Time
+	minBytes, maxCopyBytes int
+	getTime                func() time.Time
+	// createFile is nil without EnableSpilling.
+	createFile func() (*os.File, error)
 
-	mutex     sync.Mutex // guards the fields below
-	entries   map[batchID]*sharedEntry
-	order     []*sharedEntry
+	mutex  sync.Mutex // guards the fields below
+	copies batchQueues
+	// copyBytes sums the copies in memory.
 	copyBytes int
-	// proposedBytes sums the recorded proposals.
-	proposedBytes int64
+	// spillFile takes the next copy that exceeds maxCopyBytes. It may be nil.
+	spillFile *spillFile
+	// records has, for each reachable peer, the proposals of which it should have a copy. A peer takes its copy only once, so a repeated
+	// append has the whole entry.
+	records map[*Encoder]batchQueues
+	// addedBytes sums the copies and the recorded proposals.
+	addedBytes int64
 	// lostProposer is the last proposer whose connection has ended, until its next copy arrives.
 	lostProposer uint64
-	// changed is closed and replaced when an entry is added or a proposer is lost.
+	// changed is closed and replaced when a copy is added or a proposer is lost.
 	changed chan struct{}
 }
 
 // NewCache returns the Cache of one node, which shares proposals of at least minBytes.
 func NewCache(minBytes int, getTime func() time.Time) *Cache {
-	return &Cache{minBytes: minBytes, getTime: getTime, entries: map[batchID]*sharedEntry{}, changed: make(chan struct{})}
+	return &Cache{
+		minBytes: minBytes, maxCopyBytes: maxCopyBytes, getTime: getTime, copies: batchQueues{}, records: map[*Encoder]batchQueues{},
+		changed: make(chan struct{}),
+	}
 }
 
 // ShareProposal returns the copy of an outbound message that the other peers must get, if there is one.
@@ -102,29 +101,69 @@ func (c *Cache) ShareProposal(message protocol.Message) (copied protocol.Message
 	return message, proposal != nil
 }
 
-func (c *Cache) addCopy(data []byte) { c.addEntry(&sharedEntry{id: batchID(data), data: data}, 0) }
+// addCopy keeps data in memory.
+func (c *Cache) addCopy(data []byte) { c.queueCopy(data, nil) }
 
-func (c *Cache) recordProposal(data []byte) {
-	c.addEntry(&sharedEntry{id: batchID(data), referencedPeers: map[string]bool{}}, len(data))
+// storeCopy is addCopy for a caller that can wait for the disk.
+func (c *Cache) storeCopy(data []byte) {
+	spilled := c.reserveSpill(len(data))
+	if spilled != nil && spilled.writeData(data) != nil {
+		c.releaseSpill(spilled)
+		spilled = nil
+	}
+	c.queueCopy(data, spilled)
 }
 
-func (c *Cache) addEntry(added *sharedEntry, proposedBytes int) {
+func (c *Cache) queueCopy(data []byte, spilled *spilledCopy) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	added.addedTime, added.precedingBytes = c.getTime(), c.proposedBytes
-	c.proposedBytes += int64(proposedBytes)
-	if c.lostProposer == getProposer(added.id) {
+	id, added := batchID(data), c.newBatchLocked(len(data))
+	if added.spilled = spilled; spilled == nil {
+		added.data = data
+	}
+	if c.lostProposer == getProposer(id) {
 		c.lostProposer = 0
 	}
-	c.entries[added.id], c.order, c.copyBytes = added, append(c.order, added), c.copyBytes+len(added.data)
-	for len(c.order) > maxEntryCount ||
-		len(c.order) > 0 && (c.copyBytes > maxCopyBytes || added.addedTime.Sub(c.order[0].addedTime) > copyLifetime) {
-		c.copyBytes -= len(c.order[0].data)
-		c.order[0].data = nil
-		delete(c.entries, c.order[0].id)
-		c.order[0], c.order = nil, c.order[1:]
+	if c.copyBytes += len(added.data); !c.copies.addBatch(id, added) {
+		c.discardCopyLocked(added)
 	}
+	c.copies.evictBatches(func(oldest queuedBatch) bool {
+		return c.copyBytes > c.maxCopyBytes || c.addedBytes-oldest.precedingBytes > maxLagBytes || added.addedTime.Sub(oldest.addedTime) > copyLifetime
+	}, c.discardCopyLocked)
 	c.signalChangeLocked()
+}
+
+func (c *Cache) newBatchLocked(sizeBytes int) queuedBatch {
+	defer func() { c.addedBytes += int64(sizeBytes) }()
+	return queuedBatch{addedTime: c.getTime(), precedingBytes: c.addedBytes}
+}
+
+func (c *Cache) discardCopyLocked(discarded queuedBatch) {
+	if c.copyBytes -= len(discarded.data); discarded.spilled != nil {
+		c.releaseSpillLocked(discarded.spilled)
+	}
+}
+
+// DiscardCopies frees the memory and the files of all copies.
+func (c *Cache) DiscardCopies() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.copies.evictBatches(func(queuedBatch) bool { return true }, c.discardCopyLocked)
+}
+
+func (c *Cache) recordProposal(data []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	added := c.newBatchLocked(len(data))
+	for _, records := range c.records {
+		records.addBatch(batchID(data), added)
+		records.evictBatches(c.mayBeEvictedLocked, func(queuedBatch) {})
+	}
+}
+
+// mayBeEvictedLocked reports whether a peer may have evicted the copy for record before a reference arrives.
+func (c *Cache) mayBeEvictedLocked(record queuedBatch) bool {
+	return c.getTime().Sub(record.addedTime) > copyLifetime/2 || c.addedBytes-record.precedingBytes > maxLagBytes-maxCopyBytes/4
 }
 
 func (c *Cache) signalChangeLocked() {
@@ -141,31 +180,44 @@ func (c *Cache) recordLostProposer(proposer uint64) {
 }
 
 // takeCopy removes and returns a copy. If there is none, the channel signals the next change, or is nil if none will arrive.
-func (c *Cache) takeCopy(id batchID) ([]byte, <-chan struct{}) {
+func (c *Cache) takeCopy(id batchID) (data []byte, changed <-chan struct{}) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var data []byte
-	if found := c.entries[id]; found != nil {
-		data, found.data = found.data, nil
-		c.copyBytes -= len(data)
+	taken, _ := c.copies.takeBatch(id, c.discardCopyLocked)
+	c.copyBytes -= len(taken.data)
+	if c.lostProposer == 0 || c.lostProposer != getProposer(id) {
+		changed = c.changed
 	}
-	if c.lostProposer != 0 && c.lostProposer == getProposer(id) {
-		return data, nil
+	c.mutex.Unlock()
+	if taken.spilled == nil {
+		return taken.data, changed
 	}
-	return data, c.changed
+	defer c.releaseSpill(taken.spilled)
+	return taken.spilled.readData(id), changed
 }
 
-// claimReference reports whether peerName can be expected to have a copy.
-func (c *Cache) claimReference(id batchID, peerName string) bool {
+// discardCopy is takeCopy for an entry that has arrived whole.
+func (c *Cache) discardCopy(id batchID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	found := c.entries[id]
-	if found == nil || found.referencedPeers == nil || found.referencedPeers[peerName] {
-		return false
+	taken, _ := c.copies.takeBatch(id, c.discardCopyLocked)
+	c.discardCopyLocked(taken)
+}
+
+// setReachable starts or ends the records for the peer of encoder.
+func (c *Cache) setReachable(encoder *Encoder, isReachable bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !isReachable {
+		delete(c.records, encoder)
+	} else if c.records[encoder] == nil {
+		c.records[encoder] = batchQueues{}
 	}
-	if c.getTime().Sub(found.addedTime) > copyLifetime/2 || c.proposedBytes-found.precedingBytes > maxCopyBytes/4*3 {
-		return false
-	}
-	found.referencedPeers[peerName] = true
-	return true
+}
+
+// claimReference reports whether the peer of encoder can be expected to have a copy.
+func (c *Cache) claimReference(id batchID, encoder *Encoder) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record, isFound := c.records[encoder].takeBatch(id, func(queuedBatch) {})
+	return isFound && !c.mayBeEvictedLocked(record)
 }

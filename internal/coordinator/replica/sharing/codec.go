@@ -14,14 +14,20 @@ import (
 // Encoder belongs to the successive outbound connections to one peer.
 type Encoder struct {
 	Cache     *Cache
-	PeerName  string
 	startTime time.Time
 	// wholeEntryDuration is how long after startTime the connection carries no references.
 	wholeEntryDuration time.Duration
 }
 
 // StartConnection must precede the first message of each connection.
-func (e *Encoder) StartConnection() { e.startTime = e.Cache.getTime() }
+func (e *Encoder) StartConnection() {
+	e.startTime = e.Cache.getTime()
+	e.Cache.setReachable(e, true)
+}
+
+// RecordUnreachable follows a failed dial, and the last connection. The peer may have lost its copies, and gets no new ones, so all entries
+// before the next connection are sent whole.
+func (e *Encoder) RecordUnreachable() { e.Cache.setReachable(e, false) }
 
 // EndConnection suspends references if connections fail repeatedly. A single failure costs nothing, because whole entries
 // can overload the network.
@@ -40,12 +46,9 @@ func (e *Encoder) EncodeMessage(message protocol.Message) protocol.Message {
 		return message
 	}
 	connectionAge := e.Cache.getTime().Sub(e.startTime)
-	if connectionAge < e.wholeEntryDuration {
-		return message
-	}
 	message.Raft = protocol.CopyHeader(source)
 	for _, entry := range source.GetEntries() {
-		if e.Cache.isShared(entry) && e.Cache.claimReference(batchID(entry.GetData()), e.PeerName) {
+		if e.Cache.isShared(entry) && e.Cache.claimReference(batchID(entry.GetData()), e) && connectionAge >= e.wholeEntryDuration {
 			reference := binary.LittleEndian.AppendUint64(slices.Clone(entry.GetData()[:protocol.BatchIDBytes]), uint64(connectionAge))
 			entry = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entryReference.Enum(), Data: reference}
 		}
@@ -107,7 +110,7 @@ func (d *Decoder) StoreCopy(message protocol.Message) bool {
 		return false
 	}
 	d.proposer = getProposer(batchID(entries[0].GetData()))
-	d.Cache.addCopy(entries[0].GetData())
+	d.Cache.storeCopy(entries[0].GetData())
 	return true
 }
 
@@ -122,7 +125,7 @@ func (d *Decoder) RestoreEntries(message protocol.Message) (*Wait, error) {
 		case entry.GetType() >= entryCopy:
 			return nil, fmt.Errorf("an entry of type %d has %d bytes", entry.GetType(), len(data))
 		case d.Cache.isShared(entry):
-			d.Cache.takeCopy(batchID(data))
+			d.Cache.discardCopy(batchID(data))
 		}
 	}
 	return nil, nil

@@ -2,7 +2,9 @@ package sharing
 
 import (
 	"bytes"
-	"fmt"
+	"encoding/binary"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -13,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // testConnection is a connection from the leader to a follower.
@@ -24,8 +25,11 @@ type testConnection struct {
 }
 
 func newTestConnection(t *testing.T) *testConnection {
-	encoder := Encoder{Cache: NewCache(MinSharedBytes, time.Now), PeerName: "node-2", startTime: time.Now()}
-	return &testConnection{t: t, encoder: encoder, decoder: Decoder{Cache: NewCache(MinSharedBytes, time.Now)}}
+	connection := &testConnection{
+		t: t, encoder: Encoder{Cache: NewCache(MinSharedBytes, time.Now)}, decoder: Decoder{Cache: NewCache(MinSharedBytes, time.Now)},
+	}
+	connection.encoder.StartConnection()
+	return connection
 }
 
 // proposeBatch returns the data of an entry that the leader has received from a third node.
@@ -99,7 +103,7 @@ func TestCopiesAreBounded(t *testing.T) {
 		require.Equal(t, len(large), cache.copyBytes)
 		time.Sleep(copyLifetime + time.Second)
 		cache.addCopy(connection.proposeBatch(1))
-		require.Len(t, cache.entries, 1)
+		require.Equal(t, len(connection.proposeBatch(1)), cache.copyBytes)
 	})
 }
 
@@ -133,7 +137,7 @@ func TestWaitForACopyEndsWithTheConnectionOfItsProposer(t *testing.T) {
 func TestEntryIsSentWholeOnceItsCopyMayBeEvicted(t *testing.T) {
 	connection := newTestConnection(t)
 	old, later := connection.proposeBatch(1), make([]byte, 1<<20)
-	for range maxCopyBytes / len(later) {
+	for range maxLagBytes / len(later) {
 		connection.encoder.Cache.recordProposal(later)
 	}
 	require.Greater(t, len(connection.encodeAppend(old)), MinSharedBytes)
@@ -184,23 +188,87 @@ func TestFollowerCatchesUpOverALinkThatIsSlowerThanTheUploads(t *testing.T) {
 }
 
 func TestRecordsOfEntriesAreBounded(t *testing.T) {
-	cache := NewCache(MinSharedBytes, time.Now)
-	for sequence := range uint64(maxEntryCount + 1) {
-		cache.recordProposal(protocol.EncodeBatch(protocol.Batch{Proposer: 1, Sequence: sequence}))
+	connection, data := newTestConnection(t), make([]byte, 1<<20)
+	for sequence := range uint64(2 * maxLagBytes / len(data)) {
+		binary.LittleEndian.PutUint64(data[8:], sequence)
+		connection.encoder.Cache.recordProposal(data)
 	}
-	require.Equal(t, maxEntryCount, len(cache.entries))
+	require.Less(t, len(connection.encoder.Cache.records[&connection.encoder][0]), maxLagBytes/len(data))
 }
 
-func TestKnownBugLaggingFollowerGetsEveryEntryFromTheLeader(t *testing.T) {
+func TestEntriesThatAnUnreachablePeerHasMissedAreSentWhole(t *testing.T) {
+	connection := newTestConnection(t)
+	before := connection.proposeBatch(1)
+	connection.encoder.RecordUnreachable()
+	during := connection.proposeBatch(2)
+	connection.encoder.StartConnection()
+	after := connection.proposeBatch(3)
+	require.Greater(t, len(connection.encodeAppend(before)), MinSharedBytes)
+	require.Greater(t, len(connection.encodeAppend(during)), MinSharedBytes)
+	require.Less(t, len(connection.encodeAppend(after)), MinSharedBytes)
+}
+
+// startSpilling leaves memory for 3 copies, and returns the files that the follower creates.
+func (c *testConnection) startSpilling() *[]*os.File {
+	cache, files, directory := c.decoder.Cache, new([]*os.File), c.t.TempDir()
+	cache.maxCopyBytes = 5 * MinSharedBytes
+	cache.createFile = func() (*os.File, error) {
+		file, err := os.CreateTemp(directory, "")
+		*files = append(*files, file)
+		return file, err
+	}
+	return files
+}
+
+func TestFollowerThatLagsBeyondItsMemoryGetsReferences(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := newTestConnection(t)
-		data := connection.proposeBatch(1)
-		connection.decoder.Cache.addCopy(slices.Clone(data))
-		time.Sleep(61 * time.Second)
-		var violation error
-		if frame := connection.encodeAppend(data); len(frame) > len(data) {
-			violation = fmt.Errorf("the leader sends %d bytes to a follower that lags by 61 s and has a copy", len(frame))
+		files := connection.startSpilling()
+		var backlog [][]byte
+		for sequence := range uint64(20) {
+			backlog = append(backlog, connection.proposeBatch(sequence))
+			connection.decoder.Cache.storeCopy(slices.Clone(backlog[sequence]))
+			time.Sleep(time.Minute)
 		}
-		knownbug.ExpectFailure(t, "K16", violation)
+		require.Len(t, *files, 1)
+		stored, err := os.ReadFile((*files)[0].Name())
+		require.NoError(t, err)
+		require.False(t, bytes.Contains(stored, backlog[10][100:200]), "the file is encrypted")
+		for _, data := range backlog[1:] { // The first proposal was never appended.
+			frame := connection.encodeAppend(data)
+			require.Less(t, len(frame), 100)
+			require.NoError(t, connection.decodeAppend(frame, data))
+		}
+		synctest.Wait()
+		require.Empty(t, connection.decoder.Cache.copies)
+		require.Zero(t, connection.decoder.Cache.copyBytes)
+		require.ErrorIs(t, (*files)[0].Close(), os.ErrClosed)
 	})
+}
+
+func TestDamagedSpilledCopyCountsAsMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := newTestConnection(t)
+		files := connection.startSpilling()
+		var last []byte
+		for sequence := range uint64(4) {
+			last = connection.proposeBatch(sequence)
+			connection.decoder.Cache.storeCopy(last)
+		}
+		_, err := (*files)[0].WriteAt(make([]byte, 16), 100)
+		require.NoError(t, err)
+		require.ErrorContains(t, connection.decodeAppend(connection.encodeAppend(last), nil), "did not arrive")
+	})
+}
+
+func TestCopiesStayBoundedWithoutAUsableDirectory(t *testing.T) {
+	connection := newTestConnection(t)
+	cache := connection.decoder.Cache
+	cache.EnableSpilling(filepath.Join(t.TempDir(), "absent"))
+	cache.maxCopyBytes = 5 * MinSharedBytes
+	for sequence := range uint64(20) {
+		cache.storeCopy(connection.proposeBatch(sequence))
+	}
+	require.Len(t, cache.copies[1], 4)
+	require.Nil(t, cache.spillFile)
 }

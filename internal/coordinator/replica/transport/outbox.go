@@ -78,13 +78,16 @@ func (o *outbox) dropAppends() {
 // refused redial is the evidence of a crash that makes failover fast.
 func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *outbox, isControl bool) {
 	delay, isFailing := time.Duration(0), false
-	encoder := &sharing.Encoder{Cache: t.shared, PeerName: peer.Name}
+	encoder := &sharing.Encoder{Cache: t.shared}
+	defer encoder.RecordUnreachable()
 	for clock.Sleep(ctx, delay) == nil {
 		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
 		connection, err := t.connectToPeer(ctx, peer)
 		if err == nil {
 			startTime := time.Now()
-			encoder.StartConnection()
+			if !isControl {
+				encoder.StartConnection()
+			}
 			err = t.drainOutbox(peer.Name, queue, connection, encoder)
 			encoder.EndConnection()
 			if !isControl {
@@ -98,6 +101,7 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 			continue
 		}
 		queue.takeMessages(nil)
+		encoder.RecordUnreachable()
 		if !isControl || ctx.Err() != nil {
 			continue
 		}

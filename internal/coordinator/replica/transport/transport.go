@@ -43,6 +43,8 @@ const (
 // Config configures a Transport. The callbacks may block, which applies backpressure to the sender.
 type Config struct {
 	Name string
+	// SpillDirectory, if set, takes the temporary files of package sharing.
+	SpillDirectory string
 	// Listener is the plain TCP peer port. Run closes it.
 	Listener     net.Listener
 	Dial         func(ctx context.Context, address string) (net.Conn, error)
@@ -85,10 +87,11 @@ type peerOutboxes struct {
 
 // NewTransport returns a Transport without peers.
 func NewTransport(config Config) *Transport {
-	return &Transport{
-		config: config, outboxes: map[string]*peerOutboxes{}, shared: sharing.NewCache(sharing.MinSharedBytes, time.Now),
-		replyRoutes: map[string]replyRoute{},
+	shared := sharing.NewCache(sharing.MinSharedBytes, time.Now)
+	if config.SpillDirectory != "" {
+		shared.EnableSpilling(config.SpillDirectory)
 	}
+	return &Transport{config: config, outboxes: map[string]*peerOutboxes{}, shared: shared, replyRoutes: map[string]replyRoute{}}
 }
 
 // Start accepts connections until ctx ends, and then closes the listener.
@@ -98,7 +101,10 @@ func (t *Transport) Start(ctx context.Context) {
 }
 
 // WaitUntilStopped returns when all goroutines have ended, after the contexts of Start and SetPeers have.
-func (t *Transport) WaitUntilStopped() { t.goroutines.Wait() }
+func (t *Transport) WaitUntilStopped() {
+	t.goroutines.Wait()
+	t.shared.DiscardCopies()
+}
 
 // SetPeers connects to peers until ctx ends, and disconnects from all others.
 func (t *Transport) SetPeers(ctx context.Context, peers []protocol.Peer) {
