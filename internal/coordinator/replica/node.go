@@ -33,6 +33,7 @@ type Node struct {
 	status        atomic.Pointer[Status]
 	metadata      atomic.Pointer[[]byte]
 	isDiverged    atomic.Bool
+	noteHandler   atomic.Pointer[func(note []byte)]
 	// driver is replaced when the node discards its data and rejoins.
 	driver atomic.Pointer[driver]
 
@@ -72,6 +73,7 @@ func Open(config Config) (*Node, error) {
 		OnMessage: func(message protocol.Message) {
 			node.driver.Load().postInput(func(core *protocol.Core) { core.HandleMessage(message) })
 		},
+		OnNote: node.handleNote,
 		OnPeerDown: func(name string) {
 			node.driver.Load().postInput(func(core *protocol.Core) { core.HandlePeerDown(name) })
 		},

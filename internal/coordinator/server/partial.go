@@ -32,7 +32,7 @@ type partialBody struct {
 	expiryTime time.Time
 }
 
-// partialBodies holds the bodies of interrupted uploads, in this node's memory only.
+// partialBodies holds the bodies of interrupted uploads, and those that its peers are receiving, in memory only.
 type partialBodies struct {
 	mutex  sync.Mutex    // guards bodies
 	bodies []partialBody // oldest first
@@ -44,11 +44,28 @@ func (p *partialBodies) storeBody(key partialBodyKey, payload []byte) {
 	added := partialBody{key: key, payload: bytes.Clone(payload), expiryTime: time.Now().Add(partialBodyLifetime)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.addBodyLocked(added)
+}
+
+// extendBody stores part at offsetBytes of a body, unless that leaves a gap.
+func (p *partialBodies) extendBody(key partialBodyKey, offsetBytes int, part []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	payload := p.takeBodyLocked(key)
+	if offsetBytes <= len(payload) && offsetBytes+len(part) > len(payload) {
+		payload = append(payload, part[len(payload)-offsetBytes:]...)
+	}
+	if len(payload) > 0 {
+		p.addBodyLocked(partialBody{key: key, payload: payload, expiryTime: time.Now().Add(partialBodyLifetime)})
+	}
+}
+
+func (p *partialBodies) addBodyLocked(added partialBody) {
 	p.bodies = append(p.bodies, added)
 	studioBytes, totalBytes := 0, 0
 	for index := len(p.bodies) - 1; index >= 0; index-- {
 		costBytes := max(len(p.bodies[index].payload), apiv1.MaxInlineBytes) // The minimum bounds the count of bodies.
-		isOwn := p.bodies[index].key.studio == key.studio
+		isOwn := p.bodies[index].key.studio == added.key.studio
 		if isOwn {
 			studioBytes += costBytes
 		}
@@ -61,9 +78,13 @@ func (p *partialBodies) storeBody(key partialBodyKey, payload []byte) {
 }
 
 // takeBody removes the stored parts of a body and returns the longest, or nil.
-func (p *partialBodies) takeBody(key partialBodyKey) (payload []byte) {
+func (p *partialBodies) takeBody(key partialBodyKey) []byte {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.takeBodyLocked(key)
+}
+
+func (p *partialBodies) takeBodyLocked(key partialBodyKey) (payload []byte) {
 	p.bodies = slices.DeleteFunc(p.bodies, func(body partialBody) bool {
 		if body.key == key && len(body.payload) > len(payload) {
 			payload = body.payload

@@ -31,3 +31,20 @@ func TestPartialBodiesBeyondALimitDropTheOldest(t *testing.T) {
 	require.Len(t, bodies.bodies, maxCount)
 	require.Nil(t, bodies.takeBody(newKey("busy", 11)))
 }
+
+func TestForwardedPartsAreJoinedWithoutAGapAndDiscarded(t *testing.T) {
+	server, key := new(Server), partialBodyKey{studio: "a", digest: string(make([]byte, 32)), sizeBytes: 8}
+	sendParts := func() {
+		for _, note := range [][]byte{
+			encodeNote(key, 2, []byte("xx")), encodeNote(key, 0, []byte("abc")), encodeNote(key, 2, []byte("cde")), encodeNote(key, 0, []byte("a")),
+			encodeNote(key, 6, []byte("xx")), encodeNote(key, 5, []byte("long")), encodeNote(key, 0, nil)[:noteHeaderBytes], nil,
+		} {
+			server.handleNote(note)
+		}
+	}
+	sendParts()
+	require.Equal(t, "abcde", string(server.partialBodies.takeBody(key)))
+	sendParts()
+	server.handleNote(encodeNote(key, 0, nil))
+	require.Empty(t, server.partialBodies.bodies)
+}

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
@@ -75,6 +76,9 @@ type Server struct {
 	partialBodies                      partialBodies
 	modelChunks                        modelChunkCache
 	retentionCache                     retentionCache
+	// notes is nil unless the node is a noteSender.
+	notes             noteSender
+	forwardingLimiter *rate.Limiter
 	// validationSlots and proposedBodyBytes queue the large deltas that have arrived.
 	validationSlots, proposedBodyBytes *semaphore.Weighted
 	// downloadReadSlots bounds the responses that have been read but are not yet counted in downloadPool.
@@ -119,6 +123,10 @@ func New(config Config) *Server {
 		sharedCallSlots:    semaphore.NewWeighted(maxSharedCallCount),
 	}
 	server.downloadPool.guaranteedBytes = guaranteedDownloadBytes
+	if notes, isSender := config.Node.(noteSender); isSender {
+		server.notes, server.forwardingLimiter = notes, rate.NewLimiter(forwardedBytesPerSecond, forwardedBytesPerSecond)
+		notes.SetNoteHandler(server.handleNote)
+	}
 	server.metrics = newMetrics(config.Registerer, server)
 	return server
 }

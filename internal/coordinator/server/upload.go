@@ -47,6 +47,9 @@ type largeUpload struct {
 	// proposedBytes, which includes the cost of Apply, and isNewDelta describe the proposal of the body.
 	proposedBytes int
 	isNewDelta    bool
+	// forwardedBytes of the body have been passed to the peers. isForwarded is set if they may hold any.
+	forwardedBytes int
+	isForwarded    bool
 }
 
 // errDelivered ends an upload early, because the same bytes are already accepted.
@@ -263,6 +266,7 @@ func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
 		u.studio.supersedeUpload(ctx, u)
 		defer u.studio.removeUpload(u)
 		body.payload = u.server.partialBodies.takeBody(u.getPartialBodyKey())
+		u.isForwarded = len(body.payload) > 0
 	}
 	err := u.stream.sendMessage(&apiv1.UploadDeltaResponse{IsBodyRequested: true, OffsetBytes: uint32(len(body.payload))})
 	if err == nil {
@@ -271,7 +275,9 @@ func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
 	if err != nil && errors.Is(context.Cause(ctx), context.Canceled) {
 		u.drainChunks(body)
 	}
-	u.storeInterruptedBody(body.payload, err)
+	if err != nil {
+		u.storeInterruptedBody(body.payload, err)
+	}
 	return body.payload, err
 }
 
@@ -285,6 +291,8 @@ func (u *largeUpload) storeInterruptedBody(payload []byte, err error) {
 	isInterrupted := err != nil && !errors.Is(err, errDelivered) && (refusal == nil || refusal.GetRetryAfterMs() > 0 || isOutdated(err))
 	if isInterrupted && u.canResume && len(payload) > 0 {
 		u.server.partialBodies.storeBody(u.getPartialBodyKey(), payload)
+	} else if !isInterrupted {
+		u.discardForwardedBody()
 	}
 }
 
@@ -354,6 +362,7 @@ func (u *largeUpload) appendChunk(body *bodyProgress, chunk []byte) error {
 	body.payload, body.lastChunkTime = append(body.payload, chunk...), now
 	u.connection.lastChunkTime.Store(&now)
 	u.studio.wasHeard.Store(true)
+	u.forwardBody(body)
 	return nil
 }
 

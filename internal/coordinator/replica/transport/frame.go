@@ -18,12 +18,14 @@ import (
 //	frameKeepalive
 //	frameControl | protocol.Message as JSON
 //	frameRaft    | cluster ID | raftpb.Message without entry data | the data of each entry
+//	frameNote    | protocol.Message.Note
 //
 // Entry data stays out of the protobuf so that neither side copies it.
 const (
 	frameKeepalive byte = iota
 	frameControl
 	frameRaft
+	frameNote
 )
 
 const (
@@ -40,6 +42,11 @@ func writeField(writer *bufio.Writer, field []byte) {
 
 // writeFrame buffers message. An error of the connection surfaces at the next flush.
 func writeFrame(writer *bufio.Writer, message protocol.Message) error {
+	if message.Note != nil {
+		_ = writer.WriteByte(frameNote)
+		writeField(writer, message.Note)
+		return nil
+	}
 	if message.Raft == nil {
 		data, err := json.Marshal(message)
 		if err != nil {
@@ -91,12 +98,15 @@ func readFrame(reader *bufio.Reader) (message protocol.Message, err error) {
 	if err != nil {
 		return message, err
 	}
-	if kind != frameControl && kind != frameRaft {
+	if kind != frameControl && kind != frameRaft && kind != frameNote {
 		return message, fmt.Errorf("unknown frame kind %d", kind)
 	}
 	field, err := readField(reader, maxMetadataBytes)
 	if err != nil {
 		return message, err
+	}
+	if kind == frameNote {
+		return protocol.Message{Note: field}, nil
 	}
 	if kind == frameControl {
 		err = json.Unmarshal(field, &message)
@@ -120,7 +130,7 @@ func readFrame(reader *bufio.Reader) (message protocol.Message, err error) {
 }
 
 func countPayloadBytes(message protocol.Message) int {
-	sizeBytes := 0
+	sizeBytes := len(message.Note)
 	for _, entry := range message.Raft.GetEntries() {
 		sizeBytes += len(entry.GetData())
 	}

@@ -82,6 +82,10 @@ func (t *Transport) receiveMessages(ctx context.Context, name string, connection
 		if err != nil {
 			return err
 		}
+		if message.Note != nil {
+			t.config.OnNote(message.Note)
+			continue
+		}
 		if isForProtocol, err := decoder.DecodeMessage(message); err != nil {
 			t.config.Logger.Info("asking the leader for whole entries", "leader", name, "reason", err)
 			return err

@@ -54,6 +54,8 @@ type Config struct {
 	Logger       *slog.Logger
 
 	OnMessage func(protocol.Message)
+	// OnNote receives the argument of a peer's BroadcastNote.
+	OnNote func(note []byte)
 	// OnSnapshot consumes the stream that follows a snapshot message.
 	OnSnapshot func(message protocol.Message, stream io.Reader) error
 	// OnPeerDown is called for each connection attempt that fails other than by a timeout.
@@ -161,6 +163,13 @@ func (t *Transport) SendMessage(message protocol.Message) {
 				other.bulk.pushMessage(copied)
 			}
 		}
+	}
+}
+
+// BroadcastNote queues note for each peer, like SendMessage.
+func (t *Transport) BroadcastNote(note []byte) {
+	for _, peer := range t.outboxes {
+		peer.bulk.pushMessage(protocol.Message{Note: note})
 	}
 }
 
