@@ -59,6 +59,6 @@ The other loads used real agents. Each mix had to keep its number and its name, 
 
 ## The budget after a node's loss (K6)
 
-It stays open. The bytes that a lost node has received can be saved only by sending them to its peers as they arrive. Through the log, that doubles the replication of large deltas, which is what limits
+It stays open, although [slow bodies are now forwarded](bugs/interrupted-upload-restarts.md#the-loss-of-a-node). The bytes that a lost node has received can be saved only by sending them to its peers as they arrive. Through the log, that doubles the replication of large deltas, which is what limits
 the cluster. It would also not suffice: a link of 1 Mbit/s and 200 ms has 25 KB in flight at the crash, so any delta above 375 KB still exceeds the budget. Abandoning the round instead sends the same bytes
 in the next one. A deposit of real photos has about 27 KB, so it can be repeated many times within the budget.

@@ -25,6 +25,20 @@ Of 15 interrupted bodies of one studio, the first started again at byte 0 (`Test
 The cost is one more handshake after an outage. If the old node is down too, the reconnection takes up to one hedge delay longer
 (250 ms plus 3 round trips).
 
+## The loss of a node
+
+A node now forwards a body's bytes to its peers as they arrive, once the body is 0.25 s old. They keep them like an interrupted body of their own, outside the log, until the upload ends.
+On real processes at 1 Mbit/s, the studio's node was killed after 200,000 bytes. A proxy counted the studio's bytes until the round closed, in one run each.
+
+| Delta | Before | After | Without a fault |
+|---|---|---|---|
+| 322,000 | 530,429 | 333,003, and 331,931 with another node | |
+| 378,000 | 588,442 | 393,575 | 383,634 |
+
+That proxy has no delay, so a long link loses about 25,000 bytes more. Forwarding sends those bodies over the links between nodes twice, so each node limits it to 2 MB/s, or 16 such uplinks.
+The cluster's throughput was not measured again. It needs feature level 5, because an earlier node rejects the frame.
+Tests: `TestSlowUploadResumesOnAnotherNodeAfterEachLoss`, `TestForwardedPartsAreJoinedWithoutAGapAndDiscarded`. The expected failure stays, because its upload takes no time.
+
 ## Still open
 
 No protocol keeps the bytes on the wire under the limit with faults, while it also delivers the delta. Bytes that are in flight to a
@@ -32,7 +46,7 @@ node that fails reach no survivor, so the studio must send them again or lose it
 that. One chunk has 16,352, and the replacement connection's handshake takes more than 2,000. Faults can repeat without a bound, so a
 smaller delta only raises the number of faults that it takes.
 
-- Only the node that received a part holds it. Replicating each chunk before the delta is validated would reduce the excess to the bytes
-  in flight, and would not remove it. It needs a new protocol between nodes, and was not built.
+- Forwarding reduces the excess to the bytes in flight, and does not remove it.
+- A coarser delta that fits the rest of the budget would change the training, and a head has no such form.
 - Giving up the round instead keeps the limit, but a mix of two then waits for the round's deadline and sends the delta anyway.
 - Without faults, the largest rounds of two real agents at 1 Mbit/s took 394,568 bytes in 9 s. Heartbeats continue while a round waits, so no margin covers every duration: a round of 245 s took 403,751 bytes at 178d49d.

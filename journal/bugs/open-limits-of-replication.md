@@ -31,6 +31,13 @@ IDs: K14, K15, K16. They were recorded by the project's developers (models).
   `TestFollowerCatchesUpOverALinkThatIsSlowerThanTheUploads`.
 - **Cost.** A follower that was down gets more references for which it has no copy. Each failure costs it 1 s and a reconnection, and
   suspends references for twice as long as the previous one.
-- **Open.** Beyond 60 s or 288 MiB of lag, the leader's link must still be faster than all uploads. A fix must fetch entries from the other
-  followers, which is a new part of the peer protocol and was not built. An earlier snapshot was considered instead. It helps only if less than 288 MiB arrive during its transfer, and such
-  a follower already gets one once it lags by 2 GiB. Test: `TestKnownBugLaggingFollowerGetsEveryEntryFromTheLeader`.
+- **The rest.** Beyond 60 s or 288 MiB of lag, the leader's link still had to be faster than all uploads. On real processes, each connection to one node carried 16 MB/s, studios uploaded
+  23 MB/s, and that node was down for 28 s. Its lag grew from 4,300 to 23,800 entries in 270 s, and it applied none in the last 60 s.
+- **Fix.** A follower keeps its copies for as long as the leader's log would serve it, 2 GiB. Those beyond 288 MiB go to unnamed files, encrypted with a key in memory. The leader keeps
+  records per reachable peer, so it sends no reference for a copy that a stopped node has missed, which removes the cost above. The same node caught up after 240 s, with at most 805 MiB in its samples.
+  After 12 s of downtime it took 105 s. Fetching the entries from another follower was not built, because it needs a new exchange and concurrent reads of the log.
+- **Cost.** Up to 2 GiB of temporary disk space while a node lags. A follower without it, or of an earlier release, now gets references that fail, each for 1 s, up to twice a minute.
+  The first of three runs had a gap of 1.6 s in the acknowledgements, on a host with a load average near 50. Its cause is unknown. The others had 0.16 and 0.27 s, and the old build 0.16 s.
+- **What remains.** The link must carry the uploads of the leader's own clients, of which no other node sends a copy. After an election, the new leader sends the backlog whole.
+- **Tests.** `TestFollowerThatLagsBeyondItsMemoryGetsReferences` replaces the expected failure. `TestEntriesThatAnUnreachablePeerHasMissedAreSentWhole`, `TestDamagedSpilledCopyCountsAsMissing` and
+  `TestCopiesStayBoundedWithoutAUsableDirectory` cover the rest.
