@@ -1,11 +1,14 @@
 package studio
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 func TestOfflineOwnerLearnsOfADeliveryThatARestoreHasLost(t *testing.T) {
@@ -32,4 +35,45 @@ func TestOfflineOwnerLearnsOfADeliveryThatARestoreHasLost(t *testing.T) {
 	uses := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{})
 	require.Len(t, uses.GetMixes(), 1)
 	require.Equal(t, "a", uses.GetHolders()[0].GetStudio())
+}
+
+// listReusesAfterARestore returns the owner's list for a mix whose reuse a restore has lost, and the reusing mix. With isListedBefore, the
+// owner has also read that list before the restore.
+func listReusesAfterARestore(t *testing.T, isListedBefore bool) (usage *apiv1.MixUsage, later uint64) {
+	cluster, studios := enrollLearningStudios(t, 2)
+	requester, owner := studios[0], studios[1]
+	startAndDeposit(studios...)
+	requester.createMix("origin", "b")
+	origin := requester.requireFinalState("origin", stateComplete).GetMix().GetSpec().GetNumber()
+	restore := backUpCluster(t, cluster)
+	requester.createMix("later", "b")
+	later = requester.requireFinalState("later", stateComplete).GetMix().GetSpec().GetNumber()
+	listUsage := func() *apiv1.MixUsage {
+		listed := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{}).GetMixes()
+		index := slices.IndexFunc(listed, func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetSpec().GetNumber() == origin })
+		return listed[index].GetMix().GetUsage()
+	}
+	if require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx)); isListedBefore {
+		require.Equal(t, []uint64{later}, listUsage().GetReusingMixes())
+	}
+	owner.stopAgent()
+	requester.stopAgent()
+	restore()
+	startAgents(owner.testStudio)
+	listUsage() // A repeated list must count no reuse twice.
+	return listUsage(), later
+}
+
+func TestOwnerKeepsTheReusesThatItHasListed(t *testing.T) {
+	usage, later := listReusesAfterARestore(t, true)
+	require.Equal(t, []uint64{later}, usage.GetReusingMixes())
+	require.EqualValues(t, 1, usage.GetReuseCount())
+}
+
+func TestKnownBugRestoreLosesAReuseThatTheOwnerHasNotListed(t *testing.T) {
+	var violation error
+	if usage, _ := listReusesAfterARestore(t, false); usage.GetReuseCount() == 0 {
+		violation = errors.New("the origin mix has no reuse")
+	}
+	knownbug.ExpectFailure(t, "lost-reuse", violation)
 }

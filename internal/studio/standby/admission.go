@@ -122,6 +122,8 @@ func (h *Home) NewPeerRouter(mirror http.Handler) func(*tls.ConnectionState) htt
 			return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				joinHandler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), tokenKey{}, identity.KeyFingerprint)))
 			})
+		} else if !isPeer() && h.getFile().hasRemovedKey(identity.KeyFingerprint) {
+			return http.HandlerFunc(refuseRemovedHome)
 		} else if !isPeer() {
 			return h.selectWorkerRefusal()
 		}

@@ -2,8 +2,11 @@ package standby
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+
+	"connectrpc.com/connect"
 )
 
 // requestedRemoval names a removed home, and the directory that has asked the coordinator to remove it.
@@ -23,6 +26,12 @@ func (h *Home) rotateKeys(current *term) error {
 		return fmt.Errorf("replace the keys that a removed home has: %w", err)
 	}
 	return nil
+}
+
+// refuseRemovedHome also answers the commands that a removed standby forwards.
+func refuseRemovedHome(writer http.ResponseWriter, request *http.Request) {
+	err := errors.New("this home was removed with `sketchmix studio standby remove`, so run the command in the agent's home")
+	_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeUnauthenticated, err)) // The caller may have left.
 }
 
 // peerWriter fails from the moment at which the other home is removed. The request's context ends only later, when the handler may have

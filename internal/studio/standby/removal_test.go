@@ -2,13 +2,18 @@ package standby
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
 // removingCoordinator takes every update for the removal of the standby.
@@ -64,4 +69,16 @@ func TestOnlyTheRemovingDirectoryRotatesKeys(t *testing.T) {
 			require.False(t, isRotatedAfterAStart(otherCopyID, file), "a backup after %d writes of the removal", index)
 		}
 	}
+}
+
+func TestRemovedHomeIsToldOfItsRemoval(t *testing.T) {
+	t.Parallel()
+	ownKey, state := []byte("laptop"), &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{}}}
+	removed, err := pki.GetIdentity(state)
+	require.NoError(t, err)
+	home := newHome(ownKey, 1, leaseFile{KeyFingerprint: ownKey, RemovedKeys: [][]byte{removed.KeyFingerprint}}, nil)
+	handler, response := home.NewPeerRouter(nil)(state), httptest.NewRecorder()
+	require.NotNil(t, handler, "the worker port would answer as to a revoked worker")
+	handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil))
+	require.Contains(t, response.Body.String(), "this home was removed")
 }
