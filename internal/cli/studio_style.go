@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 func newStudioStyleCommand() *cobra.Command {
@@ -32,7 +34,12 @@ func newStyleListCommand() *cobra.Command {
 }
 
 func newStyleAddCommand() *cobra.Command {
-	return attachAgentQuery(&cobra.Command{
+	add := func(call agentCall) error {
+		request := &apiv1.DefineStyleRequest{Name: call.arguments[0], Subdirectories: call.arguments[1:]}
+		response, err := call.agent.DefineStyle(call.ctx, connect.NewRequest(request))
+		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
+	}
+	return attachRestriction(&cobra.Command{
 		Use:   "add NAME DIR...",
 		Short: "Define a private style as some subdirectories of the photos, without moving files",
 		Long: "Each DIR is relative to photos/ in the data directory. Its pairs leave the style that they are in,\n" +
@@ -40,11 +47,21 @@ func newStyleAddCommand() *cobra.Command {
 			"The definition is the file styles/NAME.txt in the data directory.",
 		Example: "  sketchmix studio style add flats 2025/flats 2026/flats",
 		Args:    cobra.MinimumNArgs(2),
-	}, func(call agentCall) error {
-		request := &apiv1.DefineStyleRequest{Name: call.arguments[0], Subdirectories: call.arguments[1:]}
-		response, err := call.agent.DefineStyle(call.ctx, connect.NewRequest(request))
-		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
-	})
+	}, add, add)
+}
+
+// reportUnfinished wraps a command of which a home without an agent stores only that the style is private.
+func reportUnfinished(run func(agentCall) error, remainingSteps string) func(agentCall) error {
+	return func(call agentCall) error {
+		outcome := "the whole style is private now"
+		if err := run(call); errors.Is(err, errUnconfirmed) {
+			outcome = "the whole style becomes private once the coordinator has confirmed that"
+		} else if err != nil {
+			return err
+		}
+		return fmt.Errorf("%w, so %s, and is otherwise unchanged; start the agent with `sketchmix studio run`, %s",
+			agentclient.ErrNotRunning, outcome, remainingSteps)
+	}
 }
 
 func newStyleReleaseCommand() *cobra.Command {
@@ -78,16 +95,17 @@ func newStyleAdoptCommand() *cobra.Command {
 
 func newStyleRemoveCommand() *cobra.Command {
 	request := &apiv1.RemoveStyleRequest{}
-	command := attachAgentQuery(&cobra.Command{
+	remove := func(call agentCall) error {
+		request.Name = call.arguments[0]
+		response, err := call.agent.RemoveStyle(call.ctx, connect.NewRequest(request))
+		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
+	}
+	command := attachRestriction(&cobra.Command{
 		Use:     "remove NAME",
 		Short:   "Undo style add or style split; the pairs return to their earlier style and take its sharing",
 		Example: "  sketchmix studio style remove flats",
 		Args:    cobra.ExactArgs(1),
-	}, func(call agentCall) error {
-		request.Name = call.arguments[0]
-		response, err := call.agent.RemoveStyle(call.ctx, connect.NewRequest(request))
-		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
-	})
+	}, remove, reportUnfinished(remove, "and repeat the command"))
 	command.Flags().BoolVar(&request.AllowsWiderSharing, "allow-wider-sharing", false,
 		"accept that the pairs may be shared more widely")
 	return command
@@ -95,20 +113,22 @@ func newStyleRemoveCommand() *cobra.Command {
 
 func newStyleSplitCommand() *cobra.Command {
 	request := &apiv1.SplitStyleRequest{}
-	command := attachAgentQuery(&cobra.Command{
+	split := func(call agentCall) error {
+		request.GroupNames = nil
+		for _, name := range call.arguments {
+			request.GroupNames = append(request.GroupNames, strings.TrimPrefix(name, "-"))
+		}
+		response, err := call.agent.SplitStyle(call.ctx, connect.NewRequest(request))
+		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
+	}
+	command := attachRestriction(&cobra.Command{
 		Use:   "split NAME...",
 		Short: "Make private styles of the clearly different groups in one style's pairs",
 		Long: "Give one NAME per group, in the order of `sketchmix studio style list`, which names a typical photo of each.\n" +
 			"The group named - stays in the style. The page and `sketchmix dataset check` show sketches of each group.",
 		Example: "  sketchmix studio style split - flats\n  sketchmix studio style split maria kenji --style archive",
 		Args:    cobra.MinimumNArgs(2),
-	}, func(call agentCall) error {
-		for _, name := range call.arguments {
-			request.GroupNames = append(request.GroupNames, strings.TrimPrefix(name, "-"))
-		}
-		response, err := call.agent.SplitStyle(call.ctx, connect.NewRequest(request))
-		return checkConfirmation(call, response, printResponse(call, response, err, printStyles))
-	})
+	}, split, reportUnfinished(split, "repeat the command, and share the style again"))
 	command.Flags().StringVar(&request.Name, "style", "", "`name` of the style to split (default: the default style)")
 	return command
 }

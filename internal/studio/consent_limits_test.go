@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -44,13 +43,4 @@ func TestKnownBugHomeWithAReplacedKeyCannotWithdraw(t *testing.T) {
 		violation = errors.New("the coordinator still shares the style")
 	}
 	knownbug.ExpectFailure(t, "R12", violation)
-}
-
-func TestKnownBugDefiningAStyleNeedsAnAgent(t *testing.T) {
-	_, studios := enrollStudios(t, 1)
-	_, err := studios[0].openHomeService().DefineStyle(t.Context(), connect.NewRequest(&apiv1.DefineStyleRequest{Name: "client", Subdirectories: []string{"client"}}))
-	if connect.CodeOf(err) != connect.CodeUnimplemented {
-		err = nil
-	}
-	knownbug.ExpectFailure(t, "style-commands", err)
 }

@@ -58,7 +58,10 @@ func useOpenDecisionLog(
 
 func useHome(path string, tables *records.Store, credentials *pki.Credentials, dial client.DialFunc, use func(localapi.Home) error) error {
 	return useOpenDecisionLog(path, tables, credentials, dial, func(log *decisions.Log, cluster *client.Client) error {
-		return use(localapi.Home{Log: log, Path: path, Records: tables, Client: cluster, EnrollmentFingerprint: credentials.GetEnrollmentFingerprint()})
+		return use(localapi.Home{
+			Log: log, Path: path, Records: tables, Client: cluster, HasStandby: standby.IsRegistered(path, credentials),
+			EnrollmentFingerprint: credentials.GetEnrollmentFingerprint(), DataDirectory: credentials.GetProfile().DataDirectory,
+		})
 	})
 }
 

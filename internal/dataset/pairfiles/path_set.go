@@ -129,6 +129,16 @@ func (l *Listing) ListNamedPhotos(paths PathSet) (photoPaths []string) {
 	return photoPaths
 }
 
+// ListPhotoPaths returns the photos whose paths propose a style.
+func (l *Listing) ListPhotoPaths(styleName string) (photoPaths []string) {
+	if style := l.FindStyle(styleName); style != nil {
+		for _, pair := range slices.Concat(style.pairs, style.excludedPairs) {
+			photoPaths = append(photoPaths, pair[photoSide].path)
+		}
+	}
+	return photoPaths
+}
+
 // HasPath reports whether name is itself one of the paths.
 func (s PathSet) HasPath(name string) bool {
 	return slices.ContainsFunc(listPathKeys(name), func(key string) bool { return len(s[key]) > 0 })

@@ -154,6 +154,18 @@ func (p *Publisher) DeleteDescription(style string) error {
 	return p.UpdateDescriptions(nil, map[string]string{style: ""})
 }
 
+// DeleteStoredDescription is Publisher.DeleteDescription for a home without an agent.
+func DeleteStoredDescription(tables *records.Store, style string) error {
+	return tables.Update(func(batch *records.Batch) error {
+		stored, _, err := descriptionTable.Get(batch, "")
+		if stored.Styles[style] != "" {
+			delete(stored.Styles, style)
+			PutDescriptions(batch, stored)
+		}
+		return err
+	})
+}
+
 // adoptDescriptions takes the coordinator's texts if this home has never stored any, as after the loss of the previous home.
 func (p *Publisher) adoptDescriptions(ctx context.Context) error {
 	if _, exists, err := descriptionTable.Get(p.config.Records, ""); exists || err != nil {

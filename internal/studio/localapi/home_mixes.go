@@ -54,14 +54,24 @@ func (h homeService) VetoMix(ctx context.Context, request *selectorRequest) (res
 			return newMixEndedError(mix)
 		}
 		veto, drop := mixes.BuildVeto(account.OwnerName, home.GetPolicy().Studio, mix.GetSpec())
+		// Below feature level 5, a studio with a standby leaves a mix only through its agent, but can end the deposit that the mix would use.
+		level, spec := home.Client.GetFeatureLevel(), mix.GetSpec()
+		needsAgent := home.HasStandby && level != 0 && level < 5
+		if index := spec.FindMember(home.GetPolicy().Studio); needsAgent && index >= 0 {
+			veto.WithdrawnStyles = []string{spec.GetRequest().GetCohort()[index].GetStyle()}
+		}
 		if err := home.Restrict(veto); err != nil {
 			return err
 		}
-		dropCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-		defer cancel()
-		dropped, dropErr := home.Client.DropMembers(dropCtx, drop)
+		var dropped *apiv1.Mix
+		var dropErr error
+		if !needsAgent {
+			dropCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+			defer cancel()
+			dropped, dropErr = home.Client.DropMembers(dropCtx, drop)
+		}
 		result, err := synchronizeHome(ctx, home)
-		result.isConfirmed = result.isConfirmed && dropErr == nil
+		result.isConfirmed = result.isConfirmed && dropErr == nil && !needsAgent
 		response = connect.NewResponse(&apiv1.LocalMix{Mix: cmp.Or(dropped, mix), IsVetoed: true, Explanation: "The studio’s owner has vetoed it."})
 		response.Header().Set(agentclient.ConfirmedHeader, result.formatHeader())
 		if err == nil && apiv1.FindRefusal(dropErr).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED {

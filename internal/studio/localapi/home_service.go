@@ -34,8 +34,10 @@ type Home struct {
 	Path    string
 	Records *records.Store
 	Client  *client.Client
-	// EnrollmentFingerprint is that of the home's credentials.
+	// EnrollmentFingerprint and DataDirectory are those of the home's credentials.
 	EnrollmentFingerprint []byte
+	DataDirectory         string
+	HasStandby            bool
 }
 
 func (h Home) restrictAsOwner(record *policypb.Record) error {

@@ -329,12 +329,18 @@ func (s *agentService) RemoveStyle(
 	if err != nil {
 		return nil, err
 	}
-	current := s.decisions.GetPolicy()
+	if err := checkRemoval(s.decisions.GetPolicy(), style, request.Msg.GetAllowsWiderSharing()); err != nil {
+		return nil, err
+	}
+	return s.buildStylesResponse(ctx, s.compute.Styles.RemoveStyle(ctx, getCaller(ctx).Name, style))
+}
+
+func checkRemoval(current *policy.Policy, style string, allowsWiderSharing bool) error {
 	for _, other := range policy.ListStyleNames(current.Sharing) { // A style whose directory is absent may return.
-		if !request.Msg.GetAllowsWiderSharing() && current.GetConsent(other).IsWiderThan(current.GetConsent(style)) {
-			return nil, apiv1.NewAgentError(codeSharingWouldWiden,
+		if !allowsWiderSharing && current.GetConsent(other).IsWiderThan(current.GetConsent(style)) {
+			return apiv1.NewAgentError(codeSharingWouldWiden,
 				"the pairs of style %q would return to their earlier style, which may be shared more widely", style)
 		}
 	}
-	return s.buildStylesResponse(ctx, s.compute.Styles.RemoveStyle(ctx, getCaller(ctx).Name, style))
+	return nil
 }

@@ -24,29 +24,9 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 		if existing, isFound := apiv1.MatchName(slices.Sorted(maps.Keys(current.Styles)), name); isFound {
 			return fmt.Errorf("style %q exists; choose another name", existing)
 		}
-		sharing, definitions := s.getView().getSharing(), s.listDefinitions()
-		isPrivate := func(styleName string) bool { return policy.IsPrivate(sharing, styleName) }
-		taken, err := current.listing.DefineStyle(s.directory, name, paths, isPrivate)
+		definitions, command, err := s.writeDefinition(current.listing, name, paths)
 		if err != nil {
 			return err
-		}
-		named := pairfiles.NewPathSet(pairfiles.MakePathsRelative(s.directory, paths))
-		command := membership.Command{AddedStyle: name, TakenLines: taken, HeldPaths: map[string]string{}}
-		if s.config.Decisions.GetPolicy().LacksRecords() {
-			// Those records may have styles of this name, which partners tell from the new one only by its higher generation.
-			command.MinGeneration = uint32(max(0, time.Now().Unix()))
-		}
-		for originName, lines := range taken {
-			// A scan drops the lines that the new file lists. It would keep those below them in force.
-			implied := pairfiles.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
-			if definitions[originName] = slices.DeleteFunc(definitions[originName], implied.HasPath); len(definitions[originName]) == 0 {
-				delete(definitions, originName)
-			}
-			if isPrivate(originName) { // The owner may not know that her directory has these photos, and may share the new style.
-				for _, photoPath := range current.listing.ListNamedPhotos(implied) {
-					command.HeldPaths[formatPath(photoPath)] = originName
-				}
-			}
 		}
 		// A hold needs its pair's hash. Meanwhile, the definition's file ends the deposits.
 		for err = errHashingIncomplete; errors.Is(err, errHashingIncomplete); {
@@ -57,6 +37,35 @@ func (s *scanner) DefineStyle(ctx context.Context, author, name string, paths []
 		}
 		return err
 	})
+}
+
+// writeDefinition changes the files for DefineStyle, and returns the earlier definitions that stay in force.
+func (s *scanner) writeDefinition(listing *pairfiles.Listing, name string, paths []string) (pairfiles.Definitions, membership.Command, error) {
+	sharing, definitions := s.config.Decisions.GetPolicy().Sharing, s.listDefinitions()
+	isPrivate := func(styleName string) bool { return policy.IsPrivate(sharing, styleName) }
+	taken, err := listing.DefineStyle(s.directory, name, paths, isPrivate)
+	if err != nil {
+		return nil, membership.Command{}, err
+	}
+	named := pairfiles.NewPathSet(pairfiles.MakePathsRelative(s.directory, paths))
+	command := membership.Command{AddedStyle: name, TakenLines: taken, HeldPaths: map[string]string{}}
+	if s.config.Decisions.GetPolicy().LacksRecords() {
+		// Those records may have styles of this name, which partners tell from the new one only by its higher generation.
+		command.MinGeneration = uint32(max(0, time.Now().Unix()))
+	}
+	for originName, lines := range taken {
+		// A scan drops the lines that the new file lists. It would keep those below them in force.
+		implied := pairfiles.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
+		if definitions[originName] = slices.DeleteFunc(definitions[originName], implied.HasPath); len(definitions[originName]) == 0 {
+			delete(definitions, originName)
+		}
+		if isPrivate(originName) { // The owner may not know that her directory has these photos, and may share the new style.
+			for _, photoPath := range listing.ListNamedPhotos(implied) {
+				command.HeldPaths[formatPath(photoPath)] = originName
+			}
+		}
+	}
+	return definitions, command, nil
 }
 
 // RemoveStyle reverts DefineStyle. The pairs return to the definition from which it took them, or else to the style in whose

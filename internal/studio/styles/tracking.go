@@ -72,11 +72,19 @@ func getDirectoryHistoryPath(home string) string {
 }
 
 // readDirectoryHistory returns an empty history if the file is unusable or describes another directory.
-func readDirectoryHistory(home, directory string) (stored directoryHistory) {
+func readDirectoryHistory(home, directory string) directoryHistory {
 	directory, _ = filepath.Abs(directory) // After an error, all directories share one history.
+	if stored := decodeDirectoryHistory(home); stored.Directory == directory {
+		return stored
+	}
+	return directoryHistory{Directory: directory}
+}
+
+// decodeDirectoryHistory returns the zero value if the file is unusable.
+func decodeDirectoryHistory(home string) (stored directoryHistory) {
 	encoded, _ := blobfile.Read(getDirectoryHistoryPath(home))
-	if importing.DecodeGob(encoded, &stored) != nil || stored.Directory != directory {
-		return directoryHistory{Directory: directory}
+	if importing.DecodeGob(encoded, &stored) != nil {
+		return directoryHistory{}
 	}
 	return stored
 }
