@@ -17,7 +17,7 @@ grants that access, and a join ends all tokens and workers. To keep a slow coord
 
 **A home without an agent serves the same procedures,** in the command's process or in the waiting standby's. The command tries the studio's other home first, because a commit from
 a stopped home leaves the acting agent stale. That can delay it by 4 s if no home listens, and by 45 s if one listens and does not act. We rejected letting a standby
-store a request whenever it has no agent: during a takeover, a widening would then fail instead of waiting. The style commands still need an agent, because only the acting home may record a scan.
+store a request whenever it has no agent: during a takeover, a widening would then fail instead of waiting. Only the acting home may record a scan, so the style commands [take another route](bugs/style-commands-need-an-agent.md).
 
 **A home that lacks records reports only its uncommitted ones,** applied to the coordinator's consent. It stays cautious itself. Two wrong guesses:
 
