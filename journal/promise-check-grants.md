@@ -43,6 +43,7 @@ repeats its last version.
 | The manual omitted that a shorter list ends the deposits of derived styles for everyone | Corrected. |
 | After a confirmed veto without an agent, the restarted agent shows the failed mix as waiting until it connects | Open. |
 | `studio mixes` at a studio with a standby showed an older version than an earlier command, once in 9,065 comparisons at 362a2866 | Unexplained, because that record was deleted. Four further runs with 67 faults of the acting home did not repeat it. |
+| Pairs were added about 1 s before a takeover. The successors imported them only 100 s later, and a refresh meanwhile had the previous revision | Seen once, in those four runs. It fits the manual's rule for a successor whose data differs from the last scan, although both homes had one directory. |
 | A requester can learn a partner's cross-hatch at 16 pixels with one direction faint, and without the mark `poor` | Open, a weakness of the method. In 30 trainings the weakest direction had 0.64 to 0.78 of the other's amplitude, and 0.53 with 2f407166. |
 
 ## Not checked
