@@ -110,6 +110,8 @@ type decoderTraining struct {
 	samples       sampleSet
 	goal          objective
 	hatches       []network.Hatch
+	// periodicCount is the number of leading noise planes that hold a hatch or a lattice, or are flat beside one.
+	periodicCount int
 	// variances are those of the deposit's spectrum, and meter measures the generator's.
 	variances []float32
 	meter     *network.SpectrumMeter
@@ -128,21 +130,26 @@ func (w *workspace) startDecoderTraining(d *network.Deposit, samples *sampleSet,
 		goal: objective{variance: d.GetVariance(), critic: d.Critic}, batches: make([]encodedBatch, max(1, plan.stepCount/plan.passCount)),
 	}
 	if plan.isNoiseless {
-		clear(generator.Planes.Values)
-		nn.Parameters{generator.Planes}.SetTrainable(false)
+		generator.FixPlanes(nil)
+	} else if lattice, isFound := w.findLattice(d, samples); isFound {
+		generator.FixPlanes(lattice.Values) // Training would make round dots lopsided.
+		t.periodicCount = 1
 	} else {
-		t.hatches, t.variances = d.Spectrum.SamplePlanes(generator.Planes, w.random), d.Spectrum.ComputeVariances()
-		t.meter = network.NewSpectrumMeter(w.PlaneSize)
+		t.hatches = d.Spectrum.SamplePlanes(generator.Planes, w.random)
+		t.periodicCount = len(t.hatches)
+	}
+	if !plan.isNoiseless {
+		t.variances, t.meter = d.Spectrum.ComputeVariances(), network.NewSpectrumMeter(w.PlaneSize)
 	}
 	t.generatorTrainer = newDecoderTrainer(generator, plan, 1)
 	if plan.startsFromTone {
-		generator.CopyTone(d.Discriminator, len(t.hatches))
+		generator.CopyTone(d.Discriminator, t.periodicCount)
 	}
 	t.samples.isStratified = plan.isStratified
 	if !w.HasNoFakes {
 		t.goal.criticWeightFactor = plan.criticWeightFactor
 	}
-	if len(t.hatches) > 0 && w.isColor() {
+	if t.periodicCount > 0 && w.isColor() {
 		t.goal.criticWeightFactor *= 2 // Only the critic keeps the paper between wide lines free of specks.
 	}
 	return t
@@ -155,7 +162,7 @@ func (t *decoderTraining) runStep(step int) comparison {
 	}
 	current, tape := t.batches[step%len(t.batches)], t.tape
 	encoded := tape.SliceBatch(current.encoded, 0, current.encoded.BatchSize) // A copy reads memory faster than Winograd's tiles do.
-	sketches, others := t.generator.GenerateTwice(tape, encoded, len(t.hatches), t.random)
+	sketches, others := t.generator.GenerateTwice(tape, encoded, t.periodicCount, t.random)
 	t.addBlankPaperLoss(tape.Clamp(sketches, -t.plan.blankMargin, 1), current.targets, t.plan.blankPaperWeight)
 	if sketches = tape.Clamp(sketches, 0, 1); t.plan.isNoiseless {
 		others = nil

@@ -10,6 +10,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model/nn"
 )
 
+// toneGain is the first channel of the embedding of full ink.
+const toneGain = 2
+
 var stripeTaps = slices.Repeat([]float32{1.0 / 9}, 9)
 
 // averageOverStripes blurs residuals over 18 pixels, because the distance would prefer a flat tone to stripes of a random phase.
@@ -27,7 +30,7 @@ func (w *workspace) learnMissingStripes(
 	if w.measurePatternLoss(trained, samples, w.estimatePatternContrast(discriminator)) <= maxPatternLoss {
 		return trained, nil
 	}
-	wave := w.findStripes(w.computeInteriorEmbedding(samples, discriminator))
+	wave := w.findStripes(w.computeInteriorEmbedding(samples, discriminator, patternSampleCount))
 	if wave.Values == nil {
 		return trained, nil
 	}
@@ -39,10 +42,10 @@ func (w *workspace) learnMissingStripes(
 	return generator, w.fitGenerator(ctx, trainer, samples, discriminator, w.GeneratorStepCount)
 }
 
-// computeInteriorEmbedding returns the mean of the head's targets inside the garments.
-func (w *workspace) computeInteriorEmbedding(samples *sampleSet, discriminator *network.Discriminator) []float32 {
+// computeInteriorEmbedding returns the mean of the head's targets inside the first garmentCount garments.
+func (w *workspace) computeInteriorEmbedding(samples *sampleSet, discriminator *network.Discriminator, garmentCount int) []float32 {
 	sums, count := make([]float32, network.EmbeddingSize), float32(1e-9)
-	for index := range min(samples.getCount(), patternSampleCount) {
+	for index := range min(samples.getCount(), garmentCount) {
 		w.tape.ResetForInference()
 		targets := discriminator.EmbedPhotos(w.tape, samples.loadSample(w.tape, index).photos)
 		for position, share := range w.selectInterior(samples.getPhoto(index)).Resize(targets.Width, targets.Height).Values {
@@ -79,13 +82,19 @@ func (w *workspace) findStripes(expected []float32) (nearest plane.Plane) {
 
 // compareStripes gives stripes the mean tone of expected, and returns the relative difference of their mean embedding from it.
 func (w *workspace) compareStripes(stripes plane.Plane, expected []float32) float64 {
-	const margin, toneGain = 2, 2 // The embedding positions that the border affects, and the first channel's value on full ink
+	scale := expected[0] / toneGain / stripes.ComputeMean()
+	residuals := w.subtractMeanEmbedding(stripes.MapValues(func(ink float32) float32 { return scale * ink }), expected)
+	return math.Sqrt(sumSquares(residuals) / sumSquares(expected[1:]))
+}
+
+// subtractMeanEmbedding returns the mean embedding of ink minus expected.
+func (w *workspace) subtractMeanEmbedding(ink plane.Plane, expected []float32) []float32 {
+	const margin = 2 // The embedding positions that the border affects
 	w.tape.ResetForInference()
-	ink := w.tape.WrapValues(nn.NewShape(1, stripes.Height, stripes.Width, 1), stripes.Values)
-	embeddings := w.filters.EmbedSketches(w.tape, w.tape.ApplyAffine(ink, expected[0]/toneGain/stripes.ComputeMean(), 0))
+	embeddings := w.filters.EmbedSketches(w.tape, w.tape.WrapValues(nn.NewShape(1, ink.Height, ink.Width, 1), ink.Values))
 	embeddings = w.tape.Crop(embeddings, margin, margin, embeddings.Height-2*margin, embeddings.Width-2*margin)
 	residuals := make([]float32, network.EmbeddingSize)
 	nn.AddChannelSums(residuals, embeddings.Values)
 	nn.CombineValues(residuals, residuals, 1/float32(embeddings.CountPixels()), expected, -1)
-	return math.Sqrt(float64(nn.ComputeDotProduct(residuals, residuals) / nn.ComputeDotProduct(expected[1:], expected[1:])))
+	return residuals
 }

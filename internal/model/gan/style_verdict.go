@@ -102,8 +102,13 @@ func (p *pretraining) compareWithTests(ctx context.Context, tests *testSet) erro
 	if err != nil {
 		return err
 	}
-	p.SharedDifference, err = fidelity.CompareProfiles(ctx, sharedProfiles, tests.profiles)
-	return err
+	if p.SharedDifference, err = fidelity.CompareProfiles(ctx, sharedProfiles, tests.profiles); err != nil || !p.HasDeposits {
+		return err
+	}
+	if difference := p.comparePatterns(p.teacher, shared, p.samples, p.deposit.Spectrum); difference.Loss > p.SharedDifference.Loss {
+		p.SharedDifference = difference
+	}
+	return nil
 }
 
 // runLocalMix returns the generator of a mix in which this style is the only partner.

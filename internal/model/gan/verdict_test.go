@@ -48,7 +48,7 @@ func TestHeadRevealsTheContrastDirectionAndPeriodOfWideStripes(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, w.measurePartnerFit(stripeDrawer(16), striped.base.samples, discriminator).PatternLoss, maxPatternLoss)
 	require.Greater(t, w.measurePartnerFit(stripeDrawer(4), striped.base.samples, discriminator).PatternLoss, maxPatternLoss)
-	wave := w.findStripes(w.computeInteriorEmbedding(striped.base.samples, discriminator))
+	wave := w.findStripes(w.computeInteriorEmbedding(striped.base.samples, discriminator, patternSampleCount))
 	require.NotNil(t, wave.Values)
 	require.Equal(t, slices.Repeat([]float32{1}, w.PlaneSize), wave.GetRow(0))
 	require.Less(t, wave.GetPixel(0, 8), float32(-0.9))

@@ -73,6 +73,12 @@ func (g *Generator) CopyTone(d *Discriminator, hatchCount int) {
 	}
 }
 
+// FixPlanes sets the noise planes to values, followed by zeros, and excludes them from training.
+func (g *Generator) FixPlanes(values []float32) {
+	clear(g.Planes.Values[copy(g.Planes.Values, values):])
+	nn.Parameters{g.Planes}.SetTrainable(false)
+}
+
 // GetDecoder returns the layers that follow the encoder, in an architecture with a gate.
 func (g *Generator) GetDecoder() (block, gate, output nn.Layer) {
 	layers := g.body.layers[g.body.countEncoderLayers():]
@@ -124,6 +130,15 @@ func (g *Generator) GenerateTwice(tape *nn.Tape, encoded *nn.Tensor, hatchCount 
 		tape.AddSquaredError(tape.ApplyLeakyReLU(tape.ScaleChannels(output, signs), 0), nil, negativeGainWeight)
 	}
 	return g.injectNoise(tape, output, random), g.injectNoise(tape, output, random)
+}
+
+// GenerateVariants takes a result of EncodePhotos, and returns count sketches with independent noise.
+func (g *Generator) GenerateVariants(tape *nn.Tape, encoded *nn.Tensor, count int, random *rand.Rand) (sketches []*nn.Tensor) {
+	output := g.computeOutput(tape, encoded)
+	for range count {
+		sketches = append(sketches, g.drawInk(tape, output, random))
+	}
+	return sketches
 }
 
 func (g *Generator) computeOutput(tape *nn.Tape, encoded *nn.Tensor) *nn.Tensor {

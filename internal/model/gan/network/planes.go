@@ -57,14 +57,13 @@ func (s *Spectrum) newHatch(values []float32, harmonicCount int) Hatch {
 // generator must be able to draw it without the others. The remaining planes get noise of the other frequencies.
 // After two hatches, or one with most of the variance, they are flat instead, because noise would put specks between the lines.
 func (s *Spectrum) SamplePlanes(planes *nn.Parameter, random *rand.Rand) (hatches []Hatch) {
-	// A hatch's frequency has 7% or more of the remaining variance, and the strongest one of stipple about 1%.
-	const minHatchShare, noiseDeviation = 0.04, 0.3
+	const noiseDeviation = 0.3
 	variances, transform := s.ComputeVariances(), nn.NewHartley(s.size)
 	variances[0] = 0
 	initialTotal := sumValues(variances)
 	for values := range slices.Chunk(planes.Values, len(variances)) {
 		peak, total := s.findFundamental(variances), sumValues(variances)
-		isHatch := 2*slices.Max(variances) >= minHatchShare*total
+		isHatch := hasDominantFrequency(variances)
 		if len(hatches) == planeCount-1 || !isHatch && total < initialTotal/2 {
 			clear(values)
 			hatches = append(hatches, s.newHatch(values, 0))
@@ -80,6 +79,19 @@ func (s *Spectrum) SamplePlanes(planes *nn.Parameter, random *rand.Rand) (hatche
 		transform.TransformImage(values, values)
 	}
 	return hatches
+}
+
+func hasDominantFrequency(variances []float32) bool {
+	// A hatch's frequency has 7% or more of the remaining variance, and the strongest one of stipple about 1%.
+	const minHatchShare = 0.04
+	return 2*slices.Max(variances) >= minHatchShare*sumValues(variances)
+}
+
+// IsPeriodic reports whether the random strokes include a hatch or a lattice.
+func (s *Spectrum) IsPeriodic() bool {
+	variances := s.ComputeVariances()
+	variances[0] = 0
+	return s.HasRandomStrokes() && hasDominantFrequency(variances)
 }
 
 // getCycles returns the signed cycle counts per plane of frequency index.
@@ -109,10 +121,20 @@ func (s *Spectrum) isLocalMaximum(variances []float32, index int) bool {
 	return true
 }
 
+// clearDirection sets the variances of the frequencies in the direction of peak to 0.
+func (s *Spectrum) clearDirection(variances []float32, peak int) {
+	const maxDistance = 1.5 // in cycles per plane
+	peakX, peakY := s.getCycles(peak)
+	for i := range variances {
+		if x, y := s.getCycles(i); math.Abs(x*peakY-y*peakX) < maxDistance*math.Hypot(peakX, peakY) {
+			variances[i] = 0
+		}
+	}
+}
+
 // extractHatch sets values to lines of frequency peak, and clears the variances of that direction. The harmonics have their
 // maxima together, which gives thin dark lines.
 func (s *Spectrum) extractHatch(values, variances []float32, peak int) Hatch {
-	const maxDistance = 1.5 // in cycles per plane
 	peakX, peakY := s.getCycles(peak)
 	getHarmonic := func(order int) int { return order*(peak/s.size)%s.size*s.size + order*peak%s.size }
 	harmonicCount := s.size / 2 / max(int(max(math.Abs(peakX), math.Abs(peakY))), 1)
@@ -124,10 +146,8 @@ func (s *Spectrum) extractHatch(values, variances []float32, peak int) Hatch {
 	for i := range values {
 		hatch.phases[i] = (i%s.size*(peak%s.size) + i/s.size*(peak/s.size)) % s.size
 		values[i] = profile[hatch.phases[i]]
-		if x, y := s.getCycles(i); math.Abs(x*peakY-y*peakX) < maxDistance*math.Hypot(peakX, peakY) {
-			variances[i] = 0
-		}
 	}
+	s.clearDirection(variances, peak)
 	for harmonic := range s.size { // Aliasing gives the higher ones other directions.
 		variances[getHarmonic(harmonic)] = 0
 	}

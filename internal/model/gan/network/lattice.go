@@ -1,0 +1,85 @@
+package network
+
+import (
+	"math"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
+)
+
+// FindLattice returns one noise plane of a pattern that repeats in two directions, such as checks or dots, or false if the spectrum
+// has none. A sum of two hatches cannot draw it. The plane has a mean of 0, and its mean square is the pattern's variance per unit
+// of ink. The spectrum does not determine its sign: the smaller regions are the positive ones. See journal/bugs/partner-checks.md.
+func (s *Spectrum) FindLattice() (plane.Plane, bool) {
+	// The second fundamental of a lattice has 0.7 or more of the first one's variance, and that of a shading cross-hatch up to 0.45.
+	// The mixed frequencies have 0.19 or more of a lattice's variance, and up to 0.08 of a cross-hatch's.
+	const minSecondRatio, minMixedShare, minLatticeShare = 0.5, 0.12, 0.5
+	variances := s.ComputeVariances()
+	variances[0] = 0
+	first, remaining := s.findFundamental(variances), slices.Clone(variances)
+	s.clearDirection(remaining, first)
+	second := s.findFundamental(remaining)
+	if remaining[second] < minSecondRatio*variances[first] {
+		return plane.Plane{}, false
+	}
+	amplitudes, mixedSum := s.measureLattice(variances, first, second)
+	latticeSum := nn.ComputeDotProduct(amplitudes, amplitudes)
+	if mixedSum <= minMixedShare*latticeSum || latticeSum < minLatticeShare*sumValues(variances) {
+		return plane.Plane{}, false
+	}
+	return s.recoverPhases(amplitudes, first, second), true
+}
+
+// measureLattice returns the amplitudes at the sums of multiples of the frequencies first and second, and 0 at all others. mixedSum is
+// the variance at those that are no multiple of either.
+func (s *Spectrum) measureLattice(variances []float32, first, second int) (amplitudes []float32, mixedSum float32) {
+	firstX, firstY := s.getCycles(first)
+	secondX, secondY := s.getCycles(second)
+	determinant, amplitudes := firstX*secondY-firstY*secondX, nn.NewFloats(len(variances))
+	for index := 1; index < len(variances); index++ {
+		x, y := s.getCycles(index)
+		firstOrder, secondOrder := (x*secondY-y*secondX)/determinant, (firstX*y-firstY*x)/determinant
+		if firstOrder != math.Round(firstOrder) || secondOrder != math.Round(secondOrder) {
+			continue
+		}
+		peak := variances[index]
+		for corner := range 4 { // The diagonal neighbors estimate the variance of the other strokes.
+			column, row := (index+s.size+corner%2*2-1)%s.size, (index/s.size+s.size+corner/2*2-1)%s.size
+			peak -= variances[row*s.size+column] / 4
+		}
+		if amplitudes[index] = float32(math.Sqrt(float64(max(peak, 0)))); firstOrder != 0 && secondOrder != 0 {
+			mixedSum += max(peak, 0)
+		}
+	}
+	return amplitudes, mixedSum
+}
+
+// recoverPhases returns a plane with amplitudes. It has the phases of the two-tone pattern whose amplitudes are nearest, of those that
+// a threshold cuts from the sum of the waves first and second: checks at the lowest threshold, and dots at the others.
+func (s *Spectrum) recoverPhases(amplitudes []float32, first, second int) plane.Plane {
+	const thresholdCount, maxWaveSum = 10, 2
+	waves := plane.Generate(s.size, s.size, func(x, y int) (sum float32) {
+		for _, fundamental := range []int{first, second} {
+			cyclesX, cyclesY := s.getCycles(fundamental) // Half a pixel puts the edges of checks between the pixels.
+			sum += float32(math.Cos(2 * math.Pi * (cyclesX*(float64(x)+0.5) + cyclesY*(float64(y)+0.5)) / float64(s.size)))
+		}
+		return sum
+	})
+	transform, nearest, maxCorrelation := nn.NewHartley(s.size), plane.New(s.size, s.size), 0.0
+	for level := range thresholdCount {
+		coefficients, rescaled := waves.SelectAbove(maxWaveSum*float32(level)/thresholdCount).Values, plane.New(s.size, s.size)
+		transform.TransformImage(coefficients, coefficients)
+		coefficients[0] = 0
+		for index, amplitude := range amplitudes {
+			actual := math.Hypot(float64(coefficients[index]), float64(coefficients[negateFrequency(index, s.size)])) / math.Sqrt2
+			rescaled.Values[index] = coefficients[index] * amplitude / float32(actual+1e-3)
+		}
+		norm := math.Sqrt(float64(nn.ComputeDotProduct(coefficients, coefficients)) + 1e-9)
+		if correlation := float64(nn.ComputeDotProduct(rescaled.Values, coefficients)) / norm; correlation > maxCorrelation {
+			nearest, maxCorrelation = rescaled, correlation
+		}
+	}
+	transform.TransformImage(nearest.Values, nearest.Values)
+	return nearest
+}
