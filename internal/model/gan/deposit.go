@@ -64,30 +64,50 @@ func (p *pretraining) simulateAverage() *network.Deposit {
 	return averaged
 }
 
-// trainSpectrum has the teacher draw up to half of the samples again, and trains the spectral branch on crops of both sketches.
+// trainSpectrum has the teacher draw up to half of the samples again, and trains the spectral branch on crops of each pair of sketches
+// of one photo.
 func (p *pretraining) trainSpectrum(ctx context.Context) error {
-	const batchesPerSample, maxPixelCount = 4, 32 * 256 * 256
-	redrawn := *p.samples
-	redrawn.sketches = make([]uint8, min(p.samples.getCount()/2*p.samples.size*p.samples.size, maxPixelCount))
+	// A periodic pattern has one phase per sketch. With 2 sketches per photo, the two directions of checks differed by up to a factor of 2.
+	const maxPixelCount, periodicSketchCount = 32 * 256 * 256, 4
+	original, meter := *p.samples, network.NewSpectrumMeter(p.PlaneSize)
+	original.sketches = original.sketches[:min(p.samples.getCount()/2*p.samples.size*p.samples.size, maxPixelCount)]
+	sets := []*sampleSet{&original}
+	for len(sets) < 2 || len(sets) < periodicSketchCount && p.isColor() && p.deposit.Spectrum.IsPeriodic() {
+		redrawn, err := p.redrawSamples(ctx, original)
+		if err != nil {
+			return err
+		}
+		for _, earlier := range sets {
+			if err := p.measureDifferences(ctx, meter, earlier, redrawn); err != nil {
+				return err
+			}
+		}
+		sets = append(sets, redrawn)
+		p.deposit.Spectrum.Train(meter)
+	}
+	return nil
+}
+
+// redrawSamples returns samples with other sketches by the teacher.
+func (p *pretraining) redrawSamples(ctx context.Context, samples sampleSet) (*sampleSet, error) {
+	samples.sketches = make([]uint8, len(samples.sketches))
 	firstSeed := p.random.Uint64()
-	err := training.RunParallel(ctx, redrawn.getCount(), func(ctx context.Context, index int) error {
-		copy(redrawn.getSketch(index), p.teacher.Draw(redrawn.getPhoto(index), firstSeed+uint64(index)))
+	return &samples, training.RunParallel(ctx, samples.getCount(), func(ctx context.Context, index int) error {
+		copy(samples.getSketch(index), p.teacher.Draw(samples.getPhoto(index), firstSeed+uint64(index)))
 		return training.Yield(ctx)
 	})
-	if err != nil {
-		return err
-	}
-	original, meter := redrawn, network.NewSpectrumMeter(p.PlaneSize)
-	original.sketches = p.samples.sketches[:len(redrawn.sketches)]
-	err = p.runSteps(ctx, 0, batchesPerSample*redrawn.getCount(), func(int) {
+}
+
+// measureDifferences adds the same crops of first and second to meter.
+func (p *pretraining) measureDifferences(ctx context.Context, meter *network.SpectrumMeter, first, second *sampleSet) error {
+	const batchesPerSample = 4
+	return p.runSteps(ctx, 0, batchesPerSample*first.getCount(), func(int) {
 		seed := p.random.Uint64()
 		cropSketches := func(samples *sampleSet) *nn.Tensor {
 			return samples.sampleBatch(p.tape, p.DiscriminatorBatchSize, p.CropSize, rand.New(rand.NewPCG(seed, 0))).sketches
 		}
-		meter.AddSketches(cropSketches(&original), cropSketches(&redrawn), 1)
+		meter.AddSketches(cropSketches(first), cropSketches(second), 1)
 	})
-	p.deposit.Spectrum.Train(meter)
-	return err
 }
 
 // trainDepositCritic is pretrainCritic for a deposit. It leaves the last generator in p.generator. The critic learns from one step's

@@ -12,20 +12,21 @@ import (
 // has none. A sum of two hatches cannot draw it. The plane has a mean of 0, and its mean square is the pattern's variance per unit
 // of ink. The spectrum does not determine its sign: the smaller regions are the positive ones. See journal/bugs/partner-checks.md.
 func (s *Spectrum) FindLattice() (plane.Plane, bool) {
-	// The second fundamental of a lattice has 0.7 or more of the first one's variance, and that of a shading cross-hatch up to 0.45.
-	// The mixed frequencies have 0.19 or more of a lattice's variance, and up to 0.08 of a cross-hatch's.
-	const minSecondRatio, minMixedShare, minLatticeShare = 0.5, 0.12, 0.5
+	// The mixed frequencies have 0.13 or more of a lattice's variance, and up to 0.08 of a cross-hatch's. A cross-hatch that follows the
+	// shading also has a weak second fundamental, so minWeightedShare limits that share times the ratio of the fundamentals' variances.
+	const minMixedShare, minWeightedShare, minLatticeShare = 0.1, 0.06, 0.5
 	variances := s.ComputeVariances()
 	variances[0] = 0
 	first, remaining := s.findFundamental(variances), slices.Clone(variances)
 	s.clearDirection(remaining, first)
 	second := s.findFundamental(remaining)
-	if remaining[second] < minSecondRatio*variances[first] {
+	secondRatio := remaining[second] / variances[first]
+	if secondRatio < minWeightedShare {
 		return plane.Plane{}, false
 	}
 	amplitudes, mixedSum := s.measureLattice(variances, first, second)
 	latticeSum := nn.ComputeDotProduct(amplitudes, amplitudes)
-	if mixedSum <= minMixedShare*latticeSum || latticeSum < minLatticeShare*sumValues(variances) {
+	if mixedSum <= max(minMixedShare, minWeightedShare/secondRatio)*latticeSum || latticeSum < minLatticeShare*sumValues(variances) {
 		return plane.Plane{}, false
 	}
 	return s.recoverPhases(amplitudes, first, second), true
