@@ -94,8 +94,14 @@ func (c *Config) planShortTraining(spectrum *network.Spectrum) decoderPlan {
 		criticWeightFactor: 0.16, spectrumWeight: 8, blankPaperWeight: 2.6, blankMargin: 0.15,
 		isStratified: true, startsFromTone: true,
 	}
-	if !spectrum.HasRandomStrokes() {
+	const grainContrast = 0.2
+	switch contrast := spectrum.ComputeContrast(); {
+	case !spectrum.HasRandomStrokes():
 		plan.isNoiseless, plan.stepCount, plan.passCount = true, c.GeneratorStepCount*2/5, 4
+	case spectrum.IsPeriodic(): // Its planes already have the spectrum. With the full weight, a hatch is 10% further from its style.
+		plan.momentum, plan.spectrumWeight = 0.5, plan.spectrumWeight/2
+	case contrast < grainContrast: // The spectral loss grows with the square of the contrast, so a pencil's grain would fade.
+		plan.spectrumWeight *= float32(grainContrast * grainContrast / (contrast * contrast))
 	}
 	return plan
 }

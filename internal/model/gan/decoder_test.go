@@ -6,14 +6,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 func TestOnlyAStyleWithRandomStrokesGetsNoise(t *testing.T) {
 	t.Parallel()
 	config, _ := GetConfig("sketch128-v3")
 	config.GeneratorStepCount, config.CropSize = 5, 16
-	// These are the contrasts of the styles "pencil" and "charcoal", 0.07 and 0.12.
-	for logVariance, hasNoise := range map[float32]bool{0.9: false, 1.97: true} {
+	// These are the contrasts of the styles "fineliner", "pencil" and "charcoal": 0.057, 0.07 and 0.12.
+	for logVariance, hasNoise := range map[float32]bool{0.49: false, 0.9: true, 1.97: true} {
 		w := config.acquireWorkspace(1, 0)
 		deposit := w.initializeDeposit()
 		for index := range deposit.Spectrum.LogVariances.Values {
@@ -39,4 +41,15 @@ func TestStratifiedCropsVisitEveryCorner(t *testing.T) {
 	for _, corner := range [][2]int{{0, 0}, {0, size - cropSize}, {size - cropSize, 0}, {size - cropSize, size - cropSize}} {
 		require.Contains(t, positions, corner)
 	}
+}
+
+func TestSpectralLossIsWeakerForAHatchAndStrongerForGrain(t *testing.T) {
+	config, _ := GetConfig("sketch128-v3")
+	random := rand.New(rand.NewPCG(1, 1))
+	getWeight := func(style patternDrawer) float32 {
+		return config.planShortTraining(style.measureSpectrum(config.PlaneSize)).spectrumWeight
+	}
+	stippleWeight := getWeight(func(int, int) float32 { return plane.ConvertBool(random.IntN(8) == 0) })
+	require.Less(t, getWeight(drawCrossHatch), stippleWeight)
+	require.Greater(t, getWeight(func(int, int) float32 { return 0.4 + 0.15*random.Float32() }), 5*stippleWeight)
 }

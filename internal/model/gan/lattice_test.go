@@ -1,6 +1,7 @@
 package gan
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model/nn"
@@ -55,8 +57,8 @@ func newTinyColorWorkspace(t *testing.T) *workspace {
 }
 
 // newFilledSamples returns samples whose garments fill the image, with the sketches of style.
-func newFilledSamples(config *Config, style drawer) *sampleSet {
-	samples := config.newSampleSet(3, config.ImageSize)
+func newFilledSamples(config *Config, style drawer, count int) *sampleSet {
+	samples := config.newSampleSet(count, config.ImageSize)
 	copy(samples.photos, slices.Repeat([]uint8{255}, len(samples.photos)))
 	for index := range samples.getCount() {
 		copy(samples.getSketch(index), style.Draw(samples.getPhoto(index), uint64(100+index)))
@@ -119,7 +121,7 @@ func TestPatternOfAnotherShapeIsVisible(t *testing.T) {
 		"checks":      {drawChecks, drawBlurredDots},
 		"cross-hatch": {drawCrossHatch, func(x, _ int) float32 { return drawCrossHatch(x, 1) }},
 	} {
-		samples, spectrum := newFilledSamples(config, test.style), test.style.measureSpectrum(config.PlaneSize)
+		samples, spectrum := newFilledSamples(config, test.style, 3), test.style.measureSpectrum(config.PlaneSize)
 		lighter := patternDrawer(func(x, y int) float32 { return 0.8 * test.style(x+5, y) })
 		require.False(t, config.comparePatterns(test.style, lighter, samples, spectrum).IsVisible(), name)
 		require.True(t, config.comparePatterns(test.style, test.wrong, samples, spectrum).IsVisible(), name)
@@ -148,4 +150,34 @@ func TestHeldOutErrorOfAWidePatternDoesNotDependOnItsPhase(t *testing.T) {
 		actual := w.measureDepositFit(w.measureSketches(generator, encoded, spectrum), fittedDeposit{embeddings: targets})
 		assert.InDelta(t, 0.2/1.2, actual.Error, 0.07, "checks of %d pixels", side)
 	}
+}
+
+func TestBothDirectionsOfChecksGetTheSameVariance(t *testing.T) {
+	t.Parallel()
+	config, _ := GetConfig("sketch128-v3")
+	config.DiscriminatorBatchSize, config.CropSize = 1, 48
+	style := patternDrawer(drawChecks)
+	samples := newFilledSamples(config, style, 32)
+	for seed := range uint64(4) {
+		p := &pretraining{workspace: config.newWorkspace(seed, 0), base: base{teacher: style, samples: samples, deposit: config.newDeposit()}}
+		require.NoError(t, p.withTape(p.trainSpectrum)(t.Context()))
+		variances := p.deposit.Spectrum.ComputeVariances()
+		require.InDelta(t, 1, variances[2*48+2]/variances[2*48+46], 0.25, "seed %d", seed)
+	}
+}
+
+func TestLatticeOfCrossesKeepsItsShape(t *testing.T) {
+	drawCrosses := patternDrawer(func(x, y int) float32 {
+		offsetX, offsetY := math.Abs(float64(x%16)-7.5), math.Abs(float64(y%16)-7.5)
+		return plane.ConvertBool(min(offsetX, offsetY) < 1 && max(offsetX, offsetY) < 5)
+	})
+	lattice, isFound := drawCrosses.measureSpectrum(48).FindLattice()
+	require.True(t, isFound)
+	ink := drawCrosses.drawPlane(48, 0)
+	meanInk := ink.ComputeMean()
+	var violation error
+	if share := matchPeriods(ink.MapValues(func(value float32) float32 { return value - meanInk }), lattice); share < 0.85 {
+		violation = fmt.Errorf("the lattice explains %.2f of the crosses' variance, expected at least 0.85", share)
+	}
+	knownbug.ExpectFailure(t, "K4", violation)
 }

@@ -116,11 +116,14 @@ func computeContrast(variances []float32) float64 {
 	return math.Sqrt(float64(sumValues(variances)) / float64(len(variances)))
 }
 
+// ComputeContrast returns the RMS of the random strokes per root of ink.
+func (s *Spectrum) ComputeContrast() float64 { return computeContrast(s.ComputeVariances()) }
+
 // HasRandomStrokes reports whether two sketches of one photo differ visibly.
 func (s *Spectrum) HasRandomStrokes() bool {
-	// Styles that follow their photos have 0.046 to 0.07. Charcoal has 0.12, hatches 0.28 or more, and stipple 0.5.
-	const minContrast = 0.08
-	return computeContrast(s.ComputeVariances()) >= minContrast
+	// Styles that follow their photos have 0.046 to 0.06. Pencil mostly has 0.07 to 0.08, charcoal 0.12, hatches 0.28 or more, and stipple 0.5.
+	const minContrast = 0.065
+	return s.ComputeContrast() >= minContrast
 }
 
 // MeasurePatternLoss returns the share of the contrast of the random strokes that expected describes, and the sketches lack.

@@ -31,6 +31,8 @@ const (
 	lineEdgeWeight = 1.35
 	// hatchedEdgeFactor lowers that reward in a style with a hatch, whose lines it would erase between the seams.
 	hatchedEdgeFactor = 0.35
+	// hatchedTextureFactor lowers the reward for the faint seams of such a style, which it would draw darker than the hatch.
+	hatchedTextureFactor = 0.5
 	// thinPenToneWeight is the toneWeight of a fineliner. More ink lowers it, and with it the reward relative to the critic's loss.
 	thinPenToneWeight = 50
 )
@@ -152,7 +154,7 @@ func (r *run) sharpenEdgeReward() {
 	if r.options.HasLayout {
 		lineWeight := lineEdgeWeight * math.Sqrt(r.getScale()*max(1, thinPenToneWeight/float64(r.toneWeight)))
 		if r.hasHatch {
-			lineWeight *= hatchedEdgeFactor
+			lineWeight, r.edgeWeight = hatchedEdgeFactor*lineWeight, hatchedTextureFactor*r.edgeWeight
 		}
 		r.edgeWeight = float32(traced.share * interpolate(float64(r.edgeWeight), lineWeight))
 	} else {

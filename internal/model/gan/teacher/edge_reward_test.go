@@ -101,3 +101,15 @@ func TestEdgeRewardKeepsGraySeamsAndAWashBesideACuff(t *testing.T) {
 	s.limitRewards(rewards, fakes, targets, createImage(1))
 	require.Equal(t, []float32{1, 0, -1, 0}, rewards[:4])
 }
+
+func TestHatchLowersTheRewardForFaintSeams(t *testing.T) {
+	computeWeight := func(hasHatch bool) float32 {
+		r, err := newRun(drawSeamedPairs(1, 1), Options{HasLayout: true})
+		require.NoError(t, err)
+		r.warps, r.tracing, r.hasHatch, r.toneWeight, r.edgeWeight = make([]registration.Warp, 1), tracing{share: 1}, hasHatch, 75, 0.5
+		r.sharpenEdgeReward()
+		return r.edgeWeight
+	}
+	require.InDelta(t, 0.5, computeWeight(false), 0.01)
+	require.InDelta(t, 0.25, computeWeight(true), 0.01)
+}

@@ -17,11 +17,13 @@ func getErrorGridSize(imageSize int) int { return imageSize / 4 }
 func (s *shard) amplifyMeanErrors(residuals, positions, fakes, interior *nn.Tensor) {
 	// maxNoise exceeds what a mark of one drawing adds to an average. gain is relative to an unblurred tone loss.
 	const maxNoise, gain = 0.1, 10
+	// A dark fill has a toneWeight of 4, with which the critic removed a white line in half of the trainings.
+	const minToneWeight = 15
 	if !s.options.HasLayout {
 		return
 	}
 	gradients, side, gridSize := s.tape.GetGradients(fakes), residuals.Width, getErrorGridSize(s.pairs.Size)
-	scale := 2 * gain * s.toneWeight / float32(len(gradients))
+	scale := 2 * gain * max(s.toneWeight, minToneWeight) / float32(len(gradients))
 	for block := range positions.CountPixels() {
 		first := unet.BlockSize * (block/positions.Width*side + block%positions.Width)
 		pixels, weight := [blockArea]int{first, first + 1, first + side, first + side + 1}, interior.Values[first]

@@ -36,3 +36,17 @@ func TestOnlyAnErrorOfManyDrawingsIsAmplified(t *testing.T) {
 	require.Zero(t, gradients[0])
 	require.Less(t, gradients[side*side-1], float32(-0.2*stepCount))
 }
+
+func TestLostMarkOnADarkFillIsAmplifiedAsOnAGrayOne(t *testing.T) {
+	r, err := newRun(phototest.DrawPairs(1, 1, 32, 1, false), Options{HasLayout: true})
+	require.NoError(t, err)
+	copy(r.meanErrors, slices.Repeat([]float32{0.9}, len(r.meanErrors)))
+	computeGradient := func(fillInk float32) float32 {
+		r.toneWeight = 3 / (fillInk * fillInk) // The garment covers a third of the image.
+		s, shape := newTestShard(r), nn.NewShape(1, 2, 2, 1)
+		fakes, ones := s.tape.NewVariable(shape), nn.NewConstant(shape, []float32{1, 1, 1, 1})
+		s.amplifyMeanErrors(ones, nn.NewConstant(nn.NewShape(1, 1, 1, layout.FeatureCount), make([]float32, layout.FeatureCount)), fakes, ones)
+		return s.tape.GetGradients(fakes)[0]
+	}
+	require.InEpsilon(t, computeGradient(0.45), computeGradient(0.9), 0.01)
+}
