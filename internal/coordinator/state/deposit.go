@@ -227,6 +227,8 @@ func (t *transaction) checkDeposit(owner *studio, upload *apiv1.DeltaHeader, siz
 	case len(header.ParentStyles) > maxParentStyleCount || slices.ContainsFunc(header.ParentStyles, isUnshared):
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
 			"parent_styles must name at most %d styles, each of which is shared", maxParentStyleCount)
+	case t.HasLevel5() && escapesParentTerms(header, owner.findTerms):
+		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED, "one of parent_styles has stricter terms than style %.80q", header.Style)
 	case header.Mix == 0 && owner.hasOpenInvitation(t.GetUnixMs()):
 		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"studio %q has an invitation that replaces its key, so it can have no standing deposit until that is used or expires", owner.Studio.Id)

@@ -61,6 +61,15 @@ func listSourceStyles(deposit *apiv1.Deposit) []string {
 	return append([]string{deposit.Header.Style}, deposit.Header.ParentStyles...)
 }
 
+// escapesParentTerms reports whether a parent style of header has stricter terms than its own, which are the only ones that a mix gets.
+func escapesParentTerms(header *apiv1.DepositHeader, findTerms func(style string) *apiv1.Terms) bool {
+	return slices.ContainsFunc(header.ParentStyles, func(parent string) bool { return findTerms(parent).IsStricterThan(findTerms(header.Style)) })
+}
+
+func (s *studio) findTerms(style string) *apiv1.Terms {
+	return s.Studio.Sharing.FindStyle(style).GetTerms()
+}
+
 func memoizeByStyle[Value any](compute func(style string) Value) func(style string) Value {
 	results := map[string]Value{}
 	return func(style string) Value {
@@ -82,7 +91,12 @@ func (t *transaction) deleteRestrictedDeposits(owner *studio, previous *apiv1.Sh
 	var isGranted map[string]bool
 	replacesAllByList := memoizeByStyle(change.replacesAllByList)
 	listRemovedStudios, remainingKeyCount := memoizeByStyle(change.listRemovedStudios), maxRemovedKeyCount
+	findTerms := memoizeByStyle(owner.findTerms)
 	for _, stored := range deposits {
+		if t.HasLevel5() && escapesParentTerms(stored.Deposit.Header, findTerms) {
+			isEnded[string(stored.Deposit.Digest)] = true
+			continue
+		}
 		styles := listSourceStyles(stored.Deposit)
 		if !slices.ContainsFunc(styles, restrictsStyle) {
 			continue

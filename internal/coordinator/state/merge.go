@@ -40,7 +40,7 @@ func (p *pendingVersion) computeMergedUpdate(store kv.Reader) error {
 // GetMergedCheckpoint returns the checkpoint that replaces the averaged versions after heldVersion, or nil if the mix has no
 // merged update or those versions are too few.
 func (m *Machine) GetMergedCheckpoint(store kv.Reader, viewer string, number uint64, heldVersion uint32) (*apiv1.Checkpoint, error) {
-	mix, viewerIndex, err := m.findWeights(store, viewer, number)
+	mix, viewerIndex, err := m.findVersions(store, viewer, number)
 	if err != nil {
 		return nil, err
 	}

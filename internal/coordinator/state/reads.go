@@ -116,6 +116,16 @@ func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*m
 	return mix, viewerIndex, err
 }
 
+// findVersions is findWeights for a download. A withdrawal can fail a mix of deposits, whose version then has the ended deposit's delta.
+func (m *Machine) findVersions(store kv.Reader, viewer string, number uint64) (*mixEntry, int, error) {
+	mix, viewerIndex, err := m.findWeights(store, viewer, number)
+	if err == nil && viewerIndex == 0 && mix.Spec.UsesDeposits() &&
+		(mix.Status.State == apiv1.MixState_MIX_STATE_FAILED || mix.Status.State == apiv1.MixState_MIX_STATE_CANCELLED) {
+		err = mix.newEndedRefusal()
+	}
+	return mix, viewerIndex, err
+}
+
 // selectRows returns the rows of the versions firstVersion to lastVersion that the viewer may see: its own row and, for
 // the requester, those of the active members. In a sealed mix they are the stored heads, and otherwise a part of rows.
 func (m *Machine) selectRows(
@@ -142,7 +152,7 @@ func (mix *mixEntry) listErasedMembers(viewerIndex int) (indexes []uint32) {
 
 // GetVersion returns one version, or nil if it is not committed yet or is folded into the checkpoint.
 func (m *Machine) GetVersion(store kv.Reader, viewer string, number uint64, version uint32) (*apiv1.Version, error) {
-	mix, viewerIndex, err := m.findWeights(store, viewer, number)
+	mix, viewerIndex, err := m.findVersions(store, viewer, number)
 	if err != nil || version <= mix.CheckpointVersion || version > mix.Status.Version {
 		return nil, err
 	}
@@ -159,7 +169,7 @@ func (m *Machine) GetVersion(store kv.Reader, viewer string, number uint64, vers
 
 // GetCheckpoint returns the mix's checkpoint, or nil if it has none.
 func (m *Machine) GetCheckpoint(store kv.Reader, viewer string, number uint64) (*apiv1.Checkpoint, error) {
-	mix, viewerIndex, err := m.findWeights(store, viewer, number)
+	mix, viewerIndex, err := m.findVersions(store, viewer, number)
 	if err != nil {
 		return nil, err
 	}
