@@ -86,7 +86,7 @@ func (s *Server) limitBody(admitted *call, request *http.Request) (release func(
 			admitted.reader = rpc.NewMessageReader(request.Body, apiv1.MaxRequestBytes)
 		} else {
 			request.Body = rpc.NewEnvelopeReader(counted, apiv1.MaxRequestBytes, func(sizeBytes int) error {
-				return memory.reserveDecoding(sizeBytes, maxDecodingFactor*sizeBytes)
+				return memory.reserveDecoding(sizeBytes, rpc.MaxDecodingFactor*sizeBytes)
 			})
 		}
 		return func() {}, nil // A stream releases each message itself.
@@ -98,9 +98,9 @@ func (s *Server) limitBody(admitted *call, request *http.Request) (release func(
 		return memory.releaseMessage, counted.err
 	}
 	request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), limited))
-	decodedBytes := maxDecodingFactor * len(body)
+	decodedBytes := rpc.MaxDecodingFactor * len(body)
 	if contentType == "application/proto" {
-		decodedBytes = estimateDecodedBytes(body, findRequestDescriptor(request.URL.Path), 0)
+		decodedBytes = rpc.EstimateDecodedBytes(body, findRequestDescriptor(request.URL.Path), 0)
 	}
 	return memory.releaseMessage, memory.reserveDecoding(len(body), decodedBytes)
 }

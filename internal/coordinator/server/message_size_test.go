@@ -8,12 +8,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 )
 
 func estimateMessage(t *testing.T, message proto.Message) int {
 	encoded, err := proto.Marshal(message)
 	require.NoError(t, err)
-	return estimateDecodedBytes(encoded, message.ProtoReflect().Descriptor(), 0)
+	return rpc.EstimateDecodedBytes(encoded, message.ProtoReflect().Descriptor(), 0)
 }
 
 func TestLargestValidRequestsFitIntoTheGuaranteedMemory(t *testing.T) {
@@ -36,8 +37,8 @@ func TestLargestValidRequestsFitIntoTheGuaranteedMemory(t *testing.T) {
 func TestEstimateCountsEmptyEntriesAndMalformedBytes(t *testing.T) {
 	const entryCount = 1000
 	request := &apiv1.SessionRequest{Uploads: slices.Repeat([]*apiv1.Upload{{}}, entryCount)}
-	require.Equal(t, entryCount*decodedMessageBytes, estimateMessage(t, request))
-	require.Equal(t, entryCount*maxDecodingFactor, estimateDecodedBytes(make([]byte, entryCount), request.ProtoReflect().Descriptor(), 0))
+	require.Equal(t, entryCount*rpc.DecodedMessageBytes, estimateMessage(t, request))
+	require.Equal(t, entryCount*rpc.MaxDecodingFactor, rpc.EstimateDecodedBytes(make([]byte, entryCount), request.ProtoReflect().Descriptor(), 0))
 	require.Nil(t, findRequestDescriptor("/sketchmix.v1.CoordinatorService/Absent"))
 	require.EqualValues(t, "SetProfileRequest", findRequestDescriptor("/sketchmix.v1.CoordinatorService/SetProfile").Name())
 }

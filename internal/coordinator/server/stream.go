@@ -45,7 +45,7 @@ func (s *bidiStream[Request, Response]) receiveMessage(visit func(*Request) erro
 	}
 	return s.reader.ReadMessage(func(encoded []byte) error {
 		message := new(Request)
-		decodedBytes := estimateDecodedBytes(encoded, any(message).(proto.Message).ProtoReflect().Descriptor(), 0)
+		decodedBytes := rpc.EstimateDecodedBytes(encoded, any(message).(proto.Message).ProtoReflect().Descriptor(), 0)
 		if err := s.memory.reserveDecoding(len(encoded), decodedBytes); err != nil {
 			return err
 		}

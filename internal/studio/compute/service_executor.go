@@ -45,7 +45,7 @@ func (e *Engine) NewExecutorHandler() (path string, handler http.Handler) {
 	// Weights do not compress, and loopback and a LAN are faster than gzip.
 	return apiv1connect.NewExecutorServiceHandler(executorService{e},
 		connect.WithReadMaxBytes(maxResultBytes), connect.WithCompression("gzip", nil, nil),
-		connect.WithInterceptors(rpc.RefusalEncoder{}))
+		connect.WithInterceptors(rpc.RefusalEncoder{}), rpc.WithBoundedDecoding())
 }
 
 // getHolder returns the caller, without its queue.

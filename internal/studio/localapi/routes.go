@@ -7,12 +7,13 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 func (s *Server) newServiceHandler(maxRequestBytes int) (path string, handler http.Handler) {
 	// Compression costs more than it saves inside a studio, and would hold a second copy of a large response.
-	return apiv1connect.NewAgentServiceHandler(&agentService{s},
+	return apiv1connect.NewAgentServiceHandler(&agentService{s}, rpc.WithBoundedDecoding(),
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(math.MaxInt), connect.WithInterceptors(interceptor{s}))
 }
 
