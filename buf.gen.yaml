@@ -18,6 +18,7 @@ plugins:
       - sketchmix.v1.UploadDeltaResponse
       - sketchmix.v1.GetVersionsRequest
       - sketchmix.v1.GetVersionsResponse
+      - sketchmix.v1.GetDepositResponse
       - sketchmix.v1.AuditEvent
       - sketchmix.v1.CommitPoint
       - sketchmix.v1.Credit

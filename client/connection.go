@@ -48,6 +48,9 @@ type connection struct {
 	http          *http.ClientConn
 	startTime     time.Time
 	roundTripTime time.Duration
+	// excessRoundTripTime is the part of the handshake above maxRoundTripTime. hasSessionResponse is set by the first message of a session.
+	excessRoundTripTime time.Duration
+	hasSessionResponse  atomic.Bool
 	// lastRead and lastMessage, which is that of the session to the node, are in nanoseconds since startTime.
 	lastRead, lastMessage atomic.Int64
 	isHeartbeatDue        atomic.Bool
@@ -118,6 +121,13 @@ func (c *Client) AbortConnection() {
 	}
 }
 
+// IsConnected reports whether the client has completed the handshake of a connection that has not failed.
+func (c *Client) IsConnected() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.supervisor != nil && c.supervisor.connection != nil && c.supervisor.connection.ctx.Err() == nil
+}
+
 func (c *connection) performHandshake(
 	ctx context.Context, socket net.Conn, config *tls.Config, pingInterval time.Duration,
 ) error {
@@ -130,7 +140,8 @@ func (c *connection) performHandshake(
 	if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
 		return ExplainHandshakeError(err)
 	}
-	c.roundTripTime = min(time.Since(c.startTime), maxRoundTripTime)
+	c.roundTripTime = min(c.getAge(), maxRoundTripTime)
+	c.excessRoundTripTime = max(0, c.getAge()-maxRoundTripTime)
 
 	// The transport treats the secured socket as a plain one, so that securedSocket sees the TLS alerts.
 	transport := &http.Transport{

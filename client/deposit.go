@@ -2,10 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -57,7 +60,7 @@ func (c *Client) GetDeposit(ctx context.Context, mix uint64, memberIndex int) (*
 // UseDeposit is GetDeposit for a caller that may hold the deposit, or a generator of its style.
 func (c *Client) UseDeposit(ctx context.Context, request *apiv1.GetDepositRequest) (*apiv1.GetDepositResponse, error) {
 	requestTime := time.Now()
-	response, err := callUnary(ctx, c, service.GetDeposit, request)
+	response, err := c.downloadDeposit(ctx, request)
 	if err == nil {
 		err = c.acceptDeposit(request, response, requestTime)
 	}
@@ -65,6 +68,32 @@ func (c *Client) UseDeposit(ctx context.Context, request *apiv1.GetDepositReques
 		return nil, err
 	}
 	return response, nil
+}
+
+// downloadDeposit continues in chunks after a failed attempt.
+func (c *Client) downloadDeposit(ctx context.Context, request *apiv1.GetDepositRequest) (*apiv1.GetDepositResponse, error) {
+	var chunks *chunkBuffer
+	received := new(apiv1.GetDepositResponse)
+	err := callWithEpoch(ctx, c, request, func(ctx context.Context, conn *connection, attempt *connect.Request[apiv1.GetDepositRequest]) error {
+		for {
+			next := connect.NewRequest(request.CloneVT())
+			next.Header().Set(apiv1.EpochHeader, attempt.Header().Get(apiv1.EpochHeader))
+			next.Msg.Resume, chunks = chunks.getPosition(), cmp.Or(chunks, new(chunkBuffer))
+			response, err := conn.service.GetDeposit(ctx, next)
+			if err != nil {
+				return err
+			}
+			if response.Msg.GetChunk() == nil {
+				received = response.Msg
+				return nil
+			}
+			conn.hasPartialTransfer.Store(true)
+			if isComplete, err := chunks.addChunk(response.Msg.GetChunk(), received); isComplete || err != nil {
+				return err
+			}
+		}
+	})
+	return received, err
 }
 
 // acceptDeposit records a delivery, and verifies its digest.

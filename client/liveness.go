@@ -97,6 +97,9 @@ func (c *Client) waitForSilence(conn *connection, timeout time.Duration, reportS
 		}
 		// A call on an idle connection waits as long as it would after the average heartbeat of a subscribed session.
 		silence := now - max(time.Duration(lastRead), pendingSince-echoDelay)
+		if !conn.hasSessionResponse.Load() { // The first response takes a whole round trip, however long. Heartbeats then follow each other.
+			silence -= conn.excessRoundTripTime
+		}
 		if reportSilence(silence); silence < silenceTimeout {
 			_ = clock.Sleep(conn.ctx, min(heartbeatDelay, silenceTimeout-silence))
 		} else if silence < timeout {

@@ -37,6 +37,7 @@ func (c *Client) runStream(conn *connection) error {
 		if err = stream.Receive(response.UnmarshalVT); err != nil {
 			break
 		}
+		conn.hasSessionResponse.Store(true)
 		if level := response.GetFeatureLevel(); level > 0 {
 			c.featureLevel.Store(level)
 		}

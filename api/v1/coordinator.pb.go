@@ -1081,121 +1081,6 @@ func (x *GetVersionsRequest) GetResume() *ChunkPosition {
 	return nil
 }
 
-// ChunkPosition names the part of an encoded message that a client holds. Another message starts at offset 0.
-type ChunkPosition struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// CRC-32 of the whole encoded message.
-	Checksum      uint32 `protobuf:"fixed32,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	OffsetBytes   uint32 `protobuf:"varint,2,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChunkPosition) Reset() {
-	*x = ChunkPosition{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChunkPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChunkPosition) ProtoMessage() {}
-
-func (x *ChunkPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChunkPosition.ProtoReflect.Descriptor instead.
-func (*ChunkPosition) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ChunkPosition) GetChecksum() uint32 {
-	if x != nil {
-		return x.Checksum
-	}
-	return 0
-}
-
-func (x *ChunkPosition) GetOffsetBytes() uint32 {
-	if x != nil {
-		return x.OffsetBytes
-	}
-	return 0
-}
-
-// Chunk is a part of an encoded response, for a link that breaks before a whole one arrives.
-type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      *ChunkPosition         `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	IsLast        bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Chunk) Reset() {
-	*x = Chunk{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Chunk) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Chunk) ProtoMessage() {}
-
-func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
-func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Chunk) GetPosition() *ChunkPosition {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-func (x *Chunk) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *Chunk) GetIsLast() bool {
-	if x != nil {
-		return x.IsLast
-	}
-	return false
-}
-
 // GetVersionsResponse holds one of its fields.
 type GetVersionsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1208,7 +1093,7 @@ type GetVersionsResponse struct {
 
 func (x *GetVersionsResponse) Reset() {
 	*x = GetVersionsResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[16]
+	mi := &file_api_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1105,7 @@ func (x *GetVersionsResponse) String() string {
 func (*GetVersionsResponse) ProtoMessage() {}
 
 func (x *GetVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[16]
+	mi := &file_api_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1118,7 @@ func (x *GetVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetVersionsResponse) GetCheckpoint() *Checkpoint {
@@ -1268,7 +1153,7 @@ type GetModelRequest struct {
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[17]
+	mi := &file_api_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1165,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[17]
+	mi := &file_api_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1178,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetModelRequest) GetName() string {
@@ -1320,7 +1205,7 @@ type GetModelResponse struct {
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[18]
+	mi := &file_api_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1217,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[18]
+	mi := &file_api_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1230,7 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetModelResponse) GetModel() *Model {
@@ -1371,7 +1256,7 @@ type CreateMixRequest struct {
 
 func (x *CreateMixRequest) Reset() {
 	*x = CreateMixRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[19]
+	mi := &file_api_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1268,7 @@ func (x *CreateMixRequest) String() string {
 func (*CreateMixRequest) ProtoMessage() {}
 
 func (x *CreateMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[19]
+	mi := &file_api_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1281,7 @@ func (x *CreateMixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMixRequest.ProtoReflect.Descriptor instead.
 func (*CreateMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateMixRequest) GetRequest() *MixRequest {
@@ -1423,7 +1308,7 @@ type StartMixRequest struct {
 
 func (x *StartMixRequest) Reset() {
 	*x = StartMixRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[20]
+	mi := &file_api_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1320,7 @@ func (x *StartMixRequest) String() string {
 func (*StartMixRequest) ProtoMessage() {}
 
 func (x *StartMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[20]
+	mi := &file_api_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1333,7 @@ func (x *StartMixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMixRequest.ProtoReflect.Descriptor instead.
 func (*StartMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StartMixRequest) GetRequest() *MixRequest {
@@ -1494,7 +1379,7 @@ type StartMixResponse struct {
 
 func (x *StartMixResponse) Reset() {
 	*x = StartMixResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[21]
+	mi := &file_api_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1391,7 @@ func (x *StartMixResponse) String() string {
 func (*StartMixResponse) ProtoMessage() {}
 
 func (x *StartMixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[21]
+	mi := &file_api_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1404,7 @@ func (x *StartMixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartMixResponse.ProtoReflect.Descriptor instead.
 func (*StartMixResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StartMixResponse) GetMix() *Mix {
@@ -1559,7 +1444,7 @@ type MixReference struct {
 
 func (x *MixReference) Reset() {
 	*x = MixReference{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[22]
+	mi := &file_api_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1456,7 @@ func (x *MixReference) String() string {
 func (*MixReference) ProtoMessage() {}
 
 func (x *MixReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[22]
+	mi := &file_api_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1469,7 @@ func (x *MixReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixReference.ProtoReflect.Descriptor instead.
 func (*MixReference) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MixReference) GetMix() uint64 {
@@ -1603,7 +1488,7 @@ type MixResponse struct {
 
 func (x *MixResponse) Reset() {
 	*x = MixResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	mi := &file_api_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1500,7 @@ func (x *MixResponse) String() string {
 func (*MixResponse) ProtoMessage() {}
 
 func (x *MixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	mi := &file_api_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1513,7 @@ func (x *MixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixResponse.ProtoReflect.Descriptor instead.
 func (*MixResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MixResponse) GetMix() *Mix {
@@ -1650,7 +1535,7 @@ type ListMixesRequest struct {
 
 func (x *ListMixesRequest) Reset() {
 	*x = ListMixesRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	mi := &file_api_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1547,7 @@ func (x *ListMixesRequest) String() string {
 func (*ListMixesRequest) ProtoMessage() {}
 
 func (x *ListMixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	mi := &file_api_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1560,7 @@ func (x *ListMixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMixesRequest.ProtoReflect.Descriptor instead.
 func (*ListMixesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListMixesRequest) GetAfterMix() uint64 {
@@ -1717,7 +1602,7 @@ type ListMixesResponse struct {
 
 func (x *ListMixesResponse) Reset() {
 	*x = ListMixesResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[25]
+	mi := &file_api_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1614,7 @@ func (x *ListMixesResponse) String() string {
 func (*ListMixesResponse) ProtoMessage() {}
 
 func (x *ListMixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[25]
+	mi := &file_api_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1627,7 @@ func (x *ListMixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMixesResponse.ProtoReflect.Descriptor instead.
 func (*ListMixesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListMixesResponse) GetMixes() []*Mix {
@@ -1792,7 +1677,7 @@ type DropMembersRequest struct {
 
 func (x *DropMembersRequest) Reset() {
 	*x = DropMembersRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[26]
+	mi := &file_api_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1689,7 @@ func (x *DropMembersRequest) String() string {
 func (*DropMembersRequest) ProtoMessage() {}
 
 func (x *DropMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[26]
+	mi := &file_api_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1702,7 @@ func (x *DropMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropMembersRequest.ProtoReflect.Descriptor instead.
 func (*DropMembersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DropMembersRequest) GetMix() uint64 {
@@ -1861,7 +1746,7 @@ type CompleteMixRequest struct {
 
 func (x *CompleteMixRequest) Reset() {
 	*x = CompleteMixRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1758,7 @@ func (x *CompleteMixRequest) String() string {
 func (*CompleteMixRequest) ProtoMessage() {}
 
 func (x *CompleteMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1771,7 @@ func (x *CompleteMixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMixRequest.ProtoReflect.Descriptor instead.
 func (*CompleteMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CompleteMixRequest) GetMix() uint64 {
@@ -1939,7 +1824,7 @@ type GetSharingRequest struct {
 
 func (x *GetSharingRequest) Reset() {
 	*x = GetSharingRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +1836,7 @@ func (x *GetSharingRequest) String() string {
 func (*GetSharingRequest) ProtoMessage() {}
 
 func (x *GetSharingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +1849,7 @@ func (x *GetSharingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSharingRequest.ProtoReflect.Descriptor instead.
 func (*GetSharingRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 // GetSharingResponse is the caller's consent.
@@ -1982,7 +1867,7 @@ type GetSharingResponse struct {
 
 func (x *GetSharingResponse) Reset() {
 	*x = GetSharingResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +1879,7 @@ func (x *GetSharingResponse) String() string {
 func (*GetSharingResponse) ProtoMessage() {}
 
 func (x *GetSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +1892,7 @@ func (x *GetSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSharingResponse.ProtoReflect.Descriptor instead.
 func (*GetSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetSharingResponse) GetSharing() *Sharing {
@@ -2052,7 +1937,7 @@ type SetSharingRequest struct {
 
 func (x *SetSharingRequest) Reset() {
 	*x = SetSharingRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +1949,7 @@ func (x *SetSharingRequest) String() string {
 func (*SetSharingRequest) ProtoMessage() {}
 
 func (x *SetSharingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +1962,7 @@ func (x *SetSharingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharingRequest.ProtoReflect.Descriptor instead.
 func (*SetSharingRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetSharingRequest) GetSharing() *Sharing {
@@ -2109,7 +1994,7 @@ type SetSharingResponse struct {
 
 func (x *SetSharingResponse) Reset() {
 	*x = SetSharingResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[31]
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2006,7 @@ func (x *SetSharingResponse) String() string {
 func (*SetSharingResponse) ProtoMessage() {}
 
 func (x *SetSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[31]
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2019,7 @@ func (x *SetSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharingResponse.ProtoReflect.Descriptor instead.
 func (*SetSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 type SetProfileRequest struct {
@@ -2146,7 +2031,7 @@ type SetProfileRequest struct {
 
 func (x *SetProfileRequest) Reset() {
 	*x = SetProfileRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[32]
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2043,7 @@ func (x *SetProfileRequest) String() string {
 func (*SetProfileRequest) ProtoMessage() {}
 
 func (x *SetProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[32]
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2056,7 @@ func (x *SetProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProfileRequest.ProtoReflect.Descriptor instead.
 func (*SetProfileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetProfileRequest) GetProfile() *StudioProfile {
@@ -2189,7 +2074,7 @@ type SetProfileResponse struct {
 
 func (x *SetProfileResponse) Reset() {
 	*x = SetProfileResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[33]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2086,7 @@ func (x *SetProfileResponse) String() string {
 func (*SetProfileResponse) ProtoMessage() {}
 
 func (x *SetProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[33]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2099,7 @@ func (x *SetProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProfileResponse.ProtoReflect.Descriptor instead.
 func (*SetProfileResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 // PauseMixesRequest makes the caller absent from the mixes until it resumes them or delivers to them.
@@ -2230,7 +2115,7 @@ type PauseMixesRequest struct {
 
 func (x *PauseMixesRequest) Reset() {
 	*x = PauseMixesRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[34]
+	mi := &file_api_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2127,7 @@ func (x *PauseMixesRequest) String() string {
 func (*PauseMixesRequest) ProtoMessage() {}
 
 func (x *PauseMixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[34]
+	mi := &file_api_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2140,7 @@ func (x *PauseMixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMixesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMixesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PauseMixesRequest) GetMixes() []uint64 {
@@ -2280,7 +2165,7 @@ type PauseMixesResponse struct {
 
 func (x *PauseMixesResponse) Reset() {
 	*x = PauseMixesResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[35]
+	mi := &file_api_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2177,7 @@ func (x *PauseMixesResponse) String() string {
 func (*PauseMixesResponse) ProtoMessage() {}
 
 func (x *PauseMixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[35]
+	mi := &file_api_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2190,7 @@ func (x *PauseMixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMixesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMixesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 // With lists_only_named, the response omits the partners that are not in studios. Release 88e3997 lists all.
@@ -2320,7 +2205,7 @@ type ListPartnersRequest struct {
 
 func (x *ListPartnersRequest) Reset() {
 	*x = ListPartnersRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[36]
+	mi := &file_api_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2217,7 @@ func (x *ListPartnersRequest) String() string {
 func (*ListPartnersRequest) ProtoMessage() {}
 
 func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[36]
+	mi := &file_api_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2230,7 @@ func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersRequest.ProtoReflect.Descriptor instead.
 func (*ListPartnersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPartnersRequest) GetListsOnlyNamed() bool {
@@ -2389,7 +2274,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[37]
+	mi := &file_api_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2286,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[37]
+	mi := &file_api_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2299,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Partner) GetStudio() string {
@@ -2483,7 +2368,7 @@ type ListPartnersResponse struct {
 
 func (x *ListPartnersResponse) Reset() {
 	*x = ListPartnersResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[38]
+	mi := &file_api_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2380,7 @@ func (x *ListPartnersResponse) String() string {
 func (*ListPartnersResponse) ProtoMessage() {}
 
 func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[38]
+	mi := &file_api_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2393,7 @@ func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersResponse.ProtoReflect.Descriptor instead.
 func (*ListPartnersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPartnersResponse) GetPartners() []*Partner {
@@ -2554,7 +2439,7 @@ type ReportAgentResponse struct {
 
 func (x *ReportAgentResponse) Reset() {
 	*x = ReportAgentResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[39]
+	mi := &file_api_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2451,7 @@ func (x *ReportAgentResponse) String() string {
 func (*ReportAgentResponse) ProtoMessage() {}
 
 func (x *ReportAgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[39]
+	mi := &file_api_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2464,7 @@ func (x *ReportAgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAgentResponse.ProtoReflect.Descriptor instead.
 func (*ReportAgentResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 type LeaveRequest struct {
@@ -2590,7 +2475,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[40]
+	mi := &file_api_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2487,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[40]
+	mi := &file_api_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2500,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 type LeaveResponse struct {
@@ -2628,7 +2513,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[41]
+	mi := &file_api_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2525,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[41]
+	mi := &file_api_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2538,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LeaveResponse) GetStyleHolders() []string {
@@ -2667,7 +2552,7 @@ var File_api_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x15api/v1/lost_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
+	"\x18api/v1/coordinator.proto\x12\fsketchmix.v1\x1a\x12api/v1/chunk.proto\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x15api/v1/lost_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x11api/v1/page.proto\x1a\x14api/v1/refusal.proto\x1a\x13api/v1/studio.proto\"\xc8\x01\n" +
 	"\x0eSessionRequest\x12)\n" +
 	"\x05hello\x18\x01 \x01(\v2\x13.sketchmix.v1.HelloR\x05hello\x12.\n" +
 	"\auploads\x18\x02 \x03(\v2\x14.sketchmix.v1.UploadR\auploads\x12(\n" +
@@ -2758,14 +2643,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x12GetVersionsRequest\x124\n" +
 	"\x05after\x18\x01 \x01(\v2\x1e.sketchmix.v1.VersionReferenceR\x05after\x12!\n" +
 	"\flast_version\x18\x02 \x01(\rR\vlastVersion\x123\n" +
-	"\x06resume\x18\x03 \x01(\v2\x1b.sketchmix.v1.ChunkPositionR\x06resume\"N\n" +
-	"\rChunkPosition\x12\x1a\n" +
-	"\bchecksum\x18\x01 \x01(\aR\bchecksum\x12!\n" +
-	"\foffset_bytes\x18\x02 \x01(\rR\voffsetBytes\"m\n" +
-	"\x05Chunk\x127\n" +
-	"\bposition\x18\x01 \x01(\v2\x1b.sketchmix.v1.ChunkPositionR\bposition\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xab\x01\n" +
+	"\x06resume\x18\x03 \x01(\v2\x1b.sketchmix.v1.ChunkPositionR\x06resume\"\xab\x01\n" +
 	"\x13GetVersionsResponse\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.sketchmix.v1.CheckpointR\n" +
@@ -2916,7 +2794,7 @@ func file_api_v1_coordinator_proto_rawDescGZIP() []byte {
 	return file_api_v1_coordinator_proto_rawDescData
 }
 
-var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_v1_coordinator_proto_goTypes = []any{
 	(*SessionRequest)(nil),             // 0: sketchmix.v1.SessionRequest
 	(*Hello)(nil),                      // 1: sketchmix.v1.Hello
@@ -2932,40 +2810,40 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*Offer)(nil),                      // 11: sketchmix.v1.Offer
 	(*UploadDeltaResponse)(nil),        // 12: sketchmix.v1.UploadDeltaResponse
 	(*GetVersionsRequest)(nil),         // 13: sketchmix.v1.GetVersionsRequest
-	(*ChunkPosition)(nil),              // 14: sketchmix.v1.ChunkPosition
-	(*Chunk)(nil),                      // 15: sketchmix.v1.Chunk
-	(*GetVersionsResponse)(nil),        // 16: sketchmix.v1.GetVersionsResponse
-	(*GetModelRequest)(nil),            // 17: sketchmix.v1.GetModelRequest
-	(*GetModelResponse)(nil),           // 18: sketchmix.v1.GetModelResponse
-	(*CreateMixRequest)(nil),           // 19: sketchmix.v1.CreateMixRequest
-	(*StartMixRequest)(nil),            // 20: sketchmix.v1.StartMixRequest
-	(*StartMixResponse)(nil),           // 21: sketchmix.v1.StartMixResponse
-	(*MixReference)(nil),               // 22: sketchmix.v1.MixReference
-	(*MixResponse)(nil),                // 23: sketchmix.v1.MixResponse
-	(*ListMixesRequest)(nil),           // 24: sketchmix.v1.ListMixesRequest
-	(*ListMixesResponse)(nil),          // 25: sketchmix.v1.ListMixesResponse
-	(*DropMembersRequest)(nil),         // 26: sketchmix.v1.DropMembersRequest
-	(*CompleteMixRequest)(nil),         // 27: sketchmix.v1.CompleteMixRequest
-	(*GetSharingRequest)(nil),          // 28: sketchmix.v1.GetSharingRequest
-	(*GetSharingResponse)(nil),         // 29: sketchmix.v1.GetSharingResponse
-	(*SetSharingRequest)(nil),          // 30: sketchmix.v1.SetSharingRequest
-	(*SetSharingResponse)(nil),         // 31: sketchmix.v1.SetSharingResponse
-	(*SetProfileRequest)(nil),          // 32: sketchmix.v1.SetProfileRequest
-	(*SetProfileResponse)(nil),         // 33: sketchmix.v1.SetProfileResponse
-	(*PauseMixesRequest)(nil),          // 34: sketchmix.v1.PauseMixesRequest
-	(*PauseMixesResponse)(nil),         // 35: sketchmix.v1.PauseMixesResponse
-	(*ListPartnersRequest)(nil),        // 36: sketchmix.v1.ListPartnersRequest
-	(*Partner)(nil),                    // 37: sketchmix.v1.Partner
-	(*ListPartnersResponse)(nil),       // 38: sketchmix.v1.ListPartnersResponse
-	(*ReportAgentResponse)(nil),        // 39: sketchmix.v1.ReportAgentResponse
-	(*LeaveRequest)(nil),               // 40: sketchmix.v1.LeaveRequest
-	(*LeaveResponse)(nil),              // 41: sketchmix.v1.LeaveResponse
-	(*DepositHeader)(nil),              // 42: sketchmix.v1.DepositHeader
-	(*Refusal)(nil),                    // 43: sketchmix.v1.Refusal
-	(*MixSpec)(nil),                    // 44: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),                  // 45: sketchmix.v1.MixStatus
-	(*Version)(nil),                    // 46: sketchmix.v1.Version
-	(*Checkpoint)(nil),                 // 47: sketchmix.v1.Checkpoint
+	(*GetVersionsResponse)(nil),        // 14: sketchmix.v1.GetVersionsResponse
+	(*GetModelRequest)(nil),            // 15: sketchmix.v1.GetModelRequest
+	(*GetModelResponse)(nil),           // 16: sketchmix.v1.GetModelResponse
+	(*CreateMixRequest)(nil),           // 17: sketchmix.v1.CreateMixRequest
+	(*StartMixRequest)(nil),            // 18: sketchmix.v1.StartMixRequest
+	(*StartMixResponse)(nil),           // 19: sketchmix.v1.StartMixResponse
+	(*MixReference)(nil),               // 20: sketchmix.v1.MixReference
+	(*MixResponse)(nil),                // 21: sketchmix.v1.MixResponse
+	(*ListMixesRequest)(nil),           // 22: sketchmix.v1.ListMixesRequest
+	(*ListMixesResponse)(nil),          // 23: sketchmix.v1.ListMixesResponse
+	(*DropMembersRequest)(nil),         // 24: sketchmix.v1.DropMembersRequest
+	(*CompleteMixRequest)(nil),         // 25: sketchmix.v1.CompleteMixRequest
+	(*GetSharingRequest)(nil),          // 26: sketchmix.v1.GetSharingRequest
+	(*GetSharingResponse)(nil),         // 27: sketchmix.v1.GetSharingResponse
+	(*SetSharingRequest)(nil),          // 28: sketchmix.v1.SetSharingRequest
+	(*SetSharingResponse)(nil),         // 29: sketchmix.v1.SetSharingResponse
+	(*SetProfileRequest)(nil),          // 30: sketchmix.v1.SetProfileRequest
+	(*SetProfileResponse)(nil),         // 31: sketchmix.v1.SetProfileResponse
+	(*PauseMixesRequest)(nil),          // 32: sketchmix.v1.PauseMixesRequest
+	(*PauseMixesResponse)(nil),         // 33: sketchmix.v1.PauseMixesResponse
+	(*ListPartnersRequest)(nil),        // 34: sketchmix.v1.ListPartnersRequest
+	(*Partner)(nil),                    // 35: sketchmix.v1.Partner
+	(*ListPartnersResponse)(nil),       // 36: sketchmix.v1.ListPartnersResponse
+	(*ReportAgentResponse)(nil),        // 37: sketchmix.v1.ReportAgentResponse
+	(*LeaveRequest)(nil),               // 38: sketchmix.v1.LeaveRequest
+	(*LeaveResponse)(nil),              // 39: sketchmix.v1.LeaveResponse
+	(*DepositHeader)(nil),              // 40: sketchmix.v1.DepositHeader
+	(*Refusal)(nil),                    // 41: sketchmix.v1.Refusal
+	(*MixSpec)(nil),                    // 42: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),                  // 43: sketchmix.v1.MixStatus
+	(*Version)(nil),                    // 44: sketchmix.v1.Version
+	(*ChunkPosition)(nil),              // 45: sketchmix.v1.ChunkPosition
+	(*Checkpoint)(nil),                 // 46: sketchmix.v1.Checkpoint
+	(*Chunk)(nil),                      // 47: sketchmix.v1.Chunk
 	(*Model)(nil),                      // 48: sketchmix.v1.Model
 	(*MixRequest)(nil),                 // 49: sketchmix.v1.MixRequest
 	(*GetDepositRequest)(nil),          // 50: sketchmix.v1.GetDepositRequest
@@ -3006,116 +2884,115 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	6,  // 2: sketchmix.v1.SessionRequest.skips:type_name -> sketchmix.v1.Skip
 	3,  // 3: sketchmix.v1.Hello.known_mixes:type_name -> sketchmix.v1.VersionReference
 	2,  // 4: sketchmix.v1.Hello.held_mixes:type_name -> sketchmix.v1.HeldMixes
-	42, // 5: sketchmix.v1.DeltaHeader.deposit:type_name -> sketchmix.v1.DepositHeader
+	40, // 5: sketchmix.v1.DeltaHeader.deposit:type_name -> sketchmix.v1.DepositHeader
 	4,  // 6: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	8,  // 7: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
 	9,  // 8: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
-	43, // 9: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
-	44, // 10: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
-	45, // 11: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
-	46, // 12: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
+	41, // 9: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
+	42, // 10: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
+	43, // 11: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
+	44, // 12: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
 	11, // 13: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
 	4,  // 14: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
-	43, // 15: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
+	41, // 15: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
 	3,  // 16: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
-	14, // 17: sketchmix.v1.GetVersionsRequest.resume:type_name -> sketchmix.v1.ChunkPosition
-	14, // 18: sketchmix.v1.Chunk.position:type_name -> sketchmix.v1.ChunkPosition
-	47, // 19: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
-	46, // 20: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
-	15, // 21: sketchmix.v1.GetVersionsResponse.chunk:type_name -> sketchmix.v1.Chunk
-	14, // 22: sketchmix.v1.GetModelRequest.resume:type_name -> sketchmix.v1.ChunkPosition
-	48, // 23: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
-	15, // 24: sketchmix.v1.GetModelResponse.chunk:type_name -> sketchmix.v1.Chunk
-	49, // 25: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
-	49, // 26: sketchmix.v1.StartMixRequest.request:type_name -> sketchmix.v1.MixRequest
-	50, // 27: sketchmix.v1.StartMixRequest.deposits:type_name -> sketchmix.v1.GetDepositRequest
-	51, // 28: sketchmix.v1.StartMixResponse.mix:type_name -> sketchmix.v1.Mix
-	38, // 29: sketchmix.v1.StartMixResponse.catalog:type_name -> sketchmix.v1.ListPartnersResponse
-	52, // 30: sketchmix.v1.StartMixResponse.deposit:type_name -> sketchmix.v1.GetDepositResponse
-	51, // 31: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
-	51, // 32: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
-	53, // 33: sketchmix.v1.ListMixesResponse.held_styles:type_name -> sketchmix.v1.HeldStyle
-	54, // 34: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
-	54, // 35: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	55, // 36: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
-	56, // 37: sketchmix.v1.ListPartnersRequest.page:type_name -> sketchmix.v1.StudioPage
-	55, // 38: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
-	37, // 39: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
-	54, // 40: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
-	55, // 41: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
-	0,  // 42: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
-	10, // 43: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
-	13, // 44: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
-	17, // 45: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
-	19, // 46: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
-	20, // 47: sketchmix.v1.CoordinatorService.StartMix:input_type -> sketchmix.v1.StartMixRequest
-	22, // 48: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
-	24, // 49: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	22, // 50: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
-	22, // 51: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
-	26, // 52: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
-	22, // 53: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
-	27, // 54: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
-	28, // 55: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
-	30, // 56: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	57, // 57: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
-	58, // 58: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
-	59, // 59: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
-	60, // 60: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
-	61, // 61: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
-	62, // 62: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
-	50, // 63: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
-	63, // 64: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
-	64, // 65: sketchmix.v1.CoordinatorService.ReportAgent:input_type -> sketchmix.v1.AgentReport
-	65, // 66: sketchmix.v1.CoordinatorService.ReportUse:input_type -> sketchmix.v1.ReportUseRequest
-	65, // 67: sketchmix.v1.CoordinatorService.GetReportedUse:input_type -> sketchmix.v1.ReportUseRequest
-	66, // 68: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
-	67, // 69: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
-	68, // 70: sketchmix.v1.CoordinatorService.ReportLostMixes:input_type -> sketchmix.v1.ReportLostMixesRequest
-	69, // 71: sketchmix.v1.CoordinatorService.ListLostMixes:input_type -> sketchmix.v1.ListLostMixesRequest
-	32, // 72: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	34, // 73: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	36, // 74: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	40, // 75: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	7,  // 76: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	12, // 77: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	16, // 78: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	18, // 79: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	23, // 80: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	21, // 81: sketchmix.v1.CoordinatorService.StartMix:output_type -> sketchmix.v1.StartMixResponse
-	23, // 82: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	25, // 83: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	23, // 84: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	23, // 85: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	23, // 86: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	23, // 87: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	23, // 88: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	29, // 89: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	31, // 90: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	70, // 91: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
-	70, // 92: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
-	71, // 93: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
-	71, // 94: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
-	72, // 95: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
-	73, // 96: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
-	52, // 97: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
-	74, // 98: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
-	39, // 99: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
-	75, // 100: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
-	76, // 101: sketchmix.v1.CoordinatorService.GetReportedUse:output_type -> sketchmix.v1.GetReportedUseResponse
-	77, // 102: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	78, // 103: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
-	79, // 104: sketchmix.v1.CoordinatorService.ReportLostMixes:output_type -> sketchmix.v1.ReportLostMixesResponse
-	80, // 105: sketchmix.v1.CoordinatorService.ListLostMixes:output_type -> sketchmix.v1.ListLostMixesResponse
-	33, // 106: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	35, // 107: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	38, // 108: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	41, // 109: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	76, // [76:110] is the sub-list for method output_type
-	42, // [42:76] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	45, // 17: sketchmix.v1.GetVersionsRequest.resume:type_name -> sketchmix.v1.ChunkPosition
+	46, // 18: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
+	44, // 19: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
+	47, // 20: sketchmix.v1.GetVersionsResponse.chunk:type_name -> sketchmix.v1.Chunk
+	45, // 21: sketchmix.v1.GetModelRequest.resume:type_name -> sketchmix.v1.ChunkPosition
+	48, // 22: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
+	47, // 23: sketchmix.v1.GetModelResponse.chunk:type_name -> sketchmix.v1.Chunk
+	49, // 24: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	49, // 25: sketchmix.v1.StartMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	50, // 26: sketchmix.v1.StartMixRequest.deposits:type_name -> sketchmix.v1.GetDepositRequest
+	51, // 27: sketchmix.v1.StartMixResponse.mix:type_name -> sketchmix.v1.Mix
+	36, // 28: sketchmix.v1.StartMixResponse.catalog:type_name -> sketchmix.v1.ListPartnersResponse
+	52, // 29: sketchmix.v1.StartMixResponse.deposit:type_name -> sketchmix.v1.GetDepositResponse
+	51, // 30: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
+	51, // 31: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
+	53, // 32: sketchmix.v1.ListMixesResponse.held_styles:type_name -> sketchmix.v1.HeldStyle
+	54, // 33: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
+	54, // 34: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	55, // 35: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
+	56, // 36: sketchmix.v1.ListPartnersRequest.page:type_name -> sketchmix.v1.StudioPage
+	55, // 37: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
+	35, // 38: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
+	54, // 39: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
+	55, // 40: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
+	0,  // 41: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
+	10, // 42: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
+	13, // 43: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
+	15, // 44: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
+	17, // 45: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
+	18, // 46: sketchmix.v1.CoordinatorService.StartMix:input_type -> sketchmix.v1.StartMixRequest
+	20, // 47: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
+	22, // 48: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	20, // 49: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
+	20, // 50: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
+	24, // 51: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
+	20, // 52: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
+	25, // 53: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
+	26, // 54: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
+	28, // 55: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	57, // 56: sketchmix.v1.CoordinatorService.GetCommitPoint:input_type -> sketchmix.v1.GetCommitPointRequest
+	58, // 57: sketchmix.v1.CoordinatorService.CommitDecisions:input_type -> sketchmix.v1.CommitDecisionsRequest
+	59, // 58: sketchmix.v1.CoordinatorService.GetLease:input_type -> sketchmix.v1.GetLeaseRequest
+	60, // 59: sketchmix.v1.CoordinatorService.UpdateLease:input_type -> sketchmix.v1.UpdateLeaseRequest
+	61, // 60: sketchmix.v1.CoordinatorService.AddDepositKeys:input_type -> sketchmix.v1.AddDepositKeysRequest
+	62, // 61: sketchmix.v1.CoordinatorService.ListDeposits:input_type -> sketchmix.v1.ListDepositsRequest
+	50, // 62: sketchmix.v1.CoordinatorService.GetDeposit:input_type -> sketchmix.v1.GetDepositRequest
+	63, // 63: sketchmix.v1.CoordinatorService.CheckOrigins:input_type -> sketchmix.v1.CheckOriginsRequest
+	64, // 64: sketchmix.v1.CoordinatorService.ReportAgent:input_type -> sketchmix.v1.AgentReport
+	65, // 65: sketchmix.v1.CoordinatorService.ReportUse:input_type -> sketchmix.v1.ReportUseRequest
+	65, // 66: sketchmix.v1.CoordinatorService.GetReportedUse:input_type -> sketchmix.v1.ReportUseRequest
+	66, // 67: sketchmix.v1.CoordinatorService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	67, // 68: sketchmix.v1.CoordinatorService.ListRevokedHolders:input_type -> sketchmix.v1.ListRevokedHoldersRequest
+	68, // 69: sketchmix.v1.CoordinatorService.ReportLostMixes:input_type -> sketchmix.v1.ReportLostMixesRequest
+	69, // 70: sketchmix.v1.CoordinatorService.ListLostMixes:input_type -> sketchmix.v1.ListLostMixesRequest
+	30, // 71: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 72: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 73: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	38, // 74: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 75: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 76: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	14, // 77: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	16, // 78: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 79: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	19, // 80: sketchmix.v1.CoordinatorService.StartMix:output_type -> sketchmix.v1.StartMixResponse
+	21, // 81: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 82: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 83: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 84: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 85: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 86: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 87: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 88: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 89: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	70, // 90: sketchmix.v1.CoordinatorService.GetCommitPoint:output_type -> sketchmix.v1.CommitPoint
+	70, // 91: sketchmix.v1.CoordinatorService.CommitDecisions:output_type -> sketchmix.v1.CommitPoint
+	71, // 92: sketchmix.v1.CoordinatorService.GetLease:output_type -> sketchmix.v1.AgentLease
+	71, // 93: sketchmix.v1.CoordinatorService.UpdateLease:output_type -> sketchmix.v1.AgentLease
+	72, // 94: sketchmix.v1.CoordinatorService.AddDepositKeys:output_type -> sketchmix.v1.AddDepositKeysResponse
+	73, // 95: sketchmix.v1.CoordinatorService.ListDeposits:output_type -> sketchmix.v1.ListDepositsResponse
+	52, // 96: sketchmix.v1.CoordinatorService.GetDeposit:output_type -> sketchmix.v1.GetDepositResponse
+	74, // 97: sketchmix.v1.CoordinatorService.CheckOrigins:output_type -> sketchmix.v1.CheckOriginsResponse
+	37, // 98: sketchmix.v1.CoordinatorService.ReportAgent:output_type -> sketchmix.v1.ReportAgentResponse
+	75, // 99: sketchmix.v1.CoordinatorService.ReportUse:output_type -> sketchmix.v1.ReportUseResponse
+	76, // 100: sketchmix.v1.CoordinatorService.GetReportedUse:output_type -> sketchmix.v1.GetReportedUseResponse
+	77, // 101: sketchmix.v1.CoordinatorService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	78, // 102: sketchmix.v1.CoordinatorService.ListRevokedHolders:output_type -> sketchmix.v1.ListRevokedHoldersResponse
+	79, // 103: sketchmix.v1.CoordinatorService.ReportLostMixes:output_type -> sketchmix.v1.ReportLostMixesResponse
+	80, // 104: sketchmix.v1.CoordinatorService.ListLostMixes:output_type -> sketchmix.v1.ListLostMixesResponse
+	31, // 105: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 106: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 107: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	39, // 108: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	75, // [75:109] is the sub-list for method output_type
+	41, // [41:75] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_coordinator_proto_init() }
@@ -3123,6 +3000,7 @@ func file_api_v1_coordinator_proto_init() {
 	if File_api_v1_coordinator_proto != nil {
 		return
 	}
+	file_api_v1_chunk_proto_init()
 	file_api_v1_commit_point_proto_init()
 	file_api_v1_credit_proto_init()
 	file_api_v1_deposit_proto_init()
@@ -3134,16 +3012,16 @@ func file_api_v1_coordinator_proto_init() {
 	file_api_v1_refusal_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_v1_coordinator_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_v1_coordinator_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_v1_coordinator_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_coordinator_proto_rawDesc), len(file_api_v1_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -647,8 +647,10 @@ type GetDepositRequest struct {
 	CanDiscardGenerator bool `protobuf:"varint,5,opt,name=can_discard_generator,json=canDiscardGenerator,proto3" json:"can_discard_generator,omitempty"`
 	// If it is set and the member's deposit has another digest, as after a replacement, the response has no delta, sealed_head and wrapped_key.
 	RequiredDigest []byte `protobuf:"bytes,6,opt,name=required_digest,json=requiredDigest,proto3" json:"required_digest,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If present, the response has only the next chunk of its encoded form. Only a first chunk counts as a delivery. An older node ignores it.
+	Resume        *ChunkPosition `protobuf:"bytes,7,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetDepositRequest) Reset() {
@@ -723,6 +725,13 @@ func (x *GetDepositRequest) GetRequiredDigest() []byte {
 	return nil
 }
 
+func (x *GetDepositRequest) GetResume() *ChunkPosition {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 type GetDepositResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Deposit    *Deposit               `protobuf:"bytes,1,opt,name=deposit,proto3" json:"deposit,omitempty"`
@@ -731,7 +740,8 @@ type GetDepositResponse struct {
 	// Empty for the requester's own deposit.
 	WrappedKey []byte `protobuf:"bytes,4,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`
 	// The generator of origin_mix may be reused, and that mix's usage has recorded the reuse.
-	AllowsReuse   bool `protobuf:"varint,5,opt,name=allows_reuse,json=allowsReuse,proto3" json:"allows_reuse,omitempty"`
+	AllowsReuse   bool   `protobuf:"varint,5,opt,name=allows_reuse,json=allowsReuse,proto3" json:"allows_reuse,omitempty"`
+	Chunk         *Chunk `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +809,13 @@ func (x *GetDepositResponse) GetAllowsReuse() bool {
 		return x.AllowsReuse
 	}
 	return false
+}
+
+func (x *GetDepositResponse) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
 }
 
 type CheckOriginsRequest struct {
@@ -895,7 +912,7 @@ var File_api_v1_deposit_proto protoreflect.FileDescriptor
 
 const file_api_v1_deposit_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/v1/deposit.proto\x12\fsketchmix.v1\x1a\x13api/v1/studio.proto\"\xb5\x01\n" +
+	"\x14api/v1/deposit.proto\x12\fsketchmix.v1\x1a\x12api/v1/chunk.proto\x1a\x13api/v1/studio.proto\"\xb5\x01\n" +
 	"\rDepositHeader\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1f\n" +
@@ -945,7 +962,7 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1ab\n" +
 	"\x13KeySuccessionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.sketchmix.v1.HeadKeySuccessionR\x05value:\x028\x01\"\xe5\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.sketchmix.v1.HeadKeySuccessionR\x05value:\x028\x01\"\x9a\x02\n" +
 	"\x11GetDepositRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12!\n" +
 	"\fmember_index\x18\x02 \x01(\rR\vmemberIndex\x12\x1f\n" +
@@ -954,7 +971,8 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"\n" +
 	"origin_mix\x18\x04 \x01(\x04R\toriginMix\x122\n" +
 	"\x15can_discard_generator\x18\x05 \x01(\bR\x13canDiscardGenerator\x12'\n" +
-	"\x0frequired_digest\x18\x06 \x01(\fR\x0erequiredDigest\"\xc0\x01\n" +
+	"\x0frequired_digest\x18\x06 \x01(\fR\x0erequiredDigest\x123\n" +
+	"\x06resume\x18\a \x01(\v2\x1b.sketchmix.v1.ChunkPositionR\x06resume\"\xeb\x01\n" +
 	"\x12GetDepositResponse\x12/\n" +
 	"\adeposit\x18\x01 \x01(\v2\x15.sketchmix.v1.DepositR\adeposit\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\fR\x05delta\x12\x1f\n" +
@@ -962,7 +980,8 @@ const file_api_v1_deposit_proto_rawDesc = "" +
 	"sealedHead\x12\x1f\n" +
 	"\vwrapped_key\x18\x04 \x01(\fR\n" +
 	"wrappedKey\x12!\n" +
-	"\fallows_reuse\x18\x05 \x01(\bR\vallowsReuse\"+\n" +
+	"\fallows_reuse\x18\x05 \x01(\bR\vallowsReuse\x12)\n" +
+	"\x05chunk\x18\x06 \x01(\v2\x13.sketchmix.v1.ChunkR\x05chunk\"+\n" +
 	"\x13CheckOriginsRequest\x12\x14\n" +
 	"\x05mixes\x18\x01 \x03(\x04R\x05mixes\"7\n" +
 	"\x14CheckOriginsResponse\x12\x1f\n" +
@@ -1004,7 +1023,9 @@ var file_api_v1_deposit_proto_goTypes = []any{
 	(*CheckOriginsResponse)(nil),   // 12: sketchmix.v1.CheckOriginsResponse
 	nil,                            // 13: sketchmix.v1.ListDepositsResponse.HeadKeysEntry
 	nil,                            // 14: sketchmix.v1.ListDepositsResponse.KeySuccessionsEntry
-	(*HeadKeySuccession)(nil),      // 15: sketchmix.v1.HeadKeySuccession
+	(*ChunkPosition)(nil),          // 15: sketchmix.v1.ChunkPosition
+	(*Chunk)(nil),                  // 16: sketchmix.v1.Chunk
+	(*HeadKeySuccession)(nil),      // 17: sketchmix.v1.HeadKeySuccession
 }
 var file_api_v1_deposit_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.Deposit.header:type_name -> sketchmix.v1.DepositHeader
@@ -1014,13 +1035,15 @@ var file_api_v1_deposit_proto_depIdxs = []int32{
 	13, // 4: sketchmix.v1.ListDepositsResponse.head_keys:type_name -> sketchmix.v1.ListDepositsResponse.HeadKeysEntry
 	3,  // 5: sketchmix.v1.ListDepositsResponse.key_sets:type_name -> sketchmix.v1.DepositKeySet
 	14, // 6: sketchmix.v1.ListDepositsResponse.key_successions:type_name -> sketchmix.v1.ListDepositsResponse.KeySuccessionsEntry
-	2,  // 7: sketchmix.v1.GetDepositResponse.deposit:type_name -> sketchmix.v1.Deposit
-	15, // 8: sketchmix.v1.ListDepositsResponse.KeySuccessionsEntry.value:type_name -> sketchmix.v1.HeadKeySuccession
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 7: sketchmix.v1.GetDepositRequest.resume:type_name -> sketchmix.v1.ChunkPosition
+	2,  // 8: sketchmix.v1.GetDepositResponse.deposit:type_name -> sketchmix.v1.Deposit
+	16, // 9: sketchmix.v1.GetDepositResponse.chunk:type_name -> sketchmix.v1.Chunk
+	17, // 10: sketchmix.v1.ListDepositsResponse.KeySuccessionsEntry.value:type_name -> sketchmix.v1.HeadKeySuccession
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_deposit_proto_init() }
@@ -1028,6 +1051,7 @@ func file_api_v1_deposit_proto_init() {
 	if File_api_v1_deposit_proto != nil {
 		return
 	}
+	file_api_v1_chunk_proto_init()
 	file_api_v1_studio_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -76,3 +76,47 @@ func TestDepositsSurviveTheLeaderAndAreVerified(t *testing.T) {
 		require.Equal(t, 3, cluster.checkHistory().AcceptedUploadCount)
 	}
 }
+
+func TestDownloadOfADepositResumesOnALinkThatBreaksBeforeItEnds(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		const deltaBytes, limitBytes = 100_000, 30_000
+		cluster := startCluster(t, 1)
+		studios, ctx := cluster.startStudios(2), cluster.ctx
+		layout := cluster.registerModel(deltaBytes, func(manifest *apiv1.Manifest) { manifest.Phases[0].RoundCount = 1 })
+		request := &apiv1.MixRequest{
+			Id: "deposits", Model: layout.GetManifest().GetName(), HeadKey: []byte("key"), AllowsPrivateRequester: true, UsesDeposits: true,
+		}
+		var delta []byte
+		for index, studio := range studios {
+			base, err := studio.GetCommitPoint(ctx, nil)
+			require.NoError(t, err)
+			point, err := studio.CommitDecisions(ctx, base, &apiv1.CommitDecisionsRequest{})
+			require.NoError(t, err)
+			delta = loadmodel.GenerateDelta(layout, 0, uint64(index))
+			header := &apiv1.DeltaHeader{
+				CommitPoint: point.GetToken(), Deposit: &apiv1.DepositHeader{Model: request.GetModel(), DeltaBytes: uint32(len(delta))},
+			}
+			payload := slices.Concat(delta, []byte("head"))
+			require.NoError(t, studio.UploadDelta(ctx, header, payload))
+			require.NoError(t, studio.AddDepositKeys(ctx, point.GetToken(), model.Digest(payload), []*apiv1.DepositKey{
+				{Requester: studios[0].id, HeadKeyId: apiv1.ComputeHeadKeyID(request.GetHeadKey()), WrappedKey: []byte("wrapped")},
+			}))
+			request.Cohort = append(request.Cohort, &apiv1.Share{Studio: studio.id, WeightPpm: 1})
+		}
+		requester := studios[0]
+		created, err := requester.CreateMix(ctx, request)
+		require.NoError(t, err)
+		mix := &testMix{number: created.GetSpec().GetNumber()}
+		requester.waitForVersion(mix, 1)
+
+		requester.link.limitConnections(false, true, limitBytes)
+		deposit, err := requester.GetDeposit(ctx, mix.number, 1)
+		require.NoError(t, err)
+		require.Equal(t, delta, deposit.GetDelta())
+		require.Greater(t, requester.link.dialCount.Load(), int64(3), "the download was interrupted")
+		require.Less(t, requester.link.dialCount.Load(), int64(maxLimitedDialCount), "the download did not resume")
+		stored, err := requester.GetMix(ctx, mix.number)
+		require.NoError(t, err)
+		require.LessOrEqual(t, stored.GetUsage().GetDeliveryCounts()[1], uint64(3), "a chunk is no delivery")
+	})
+}

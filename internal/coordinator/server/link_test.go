@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ type faultyLink struct {
 	onTransfer atomic.Pointer[func(conn *faultyConn, isWrite bool, sizeBytes int)]
 	// uplinkBytesPerSecond, if set, is the rate at which the writes of each later connection reach its peer.
 	uplinkBytesPerSecond atomic.Int64
+	// uplinkDelay, if set, is the time in nanoseconds after which each write of a later connection reaches its peer.
+	uplinkDelay atomic.Int64
 
 	mutex                sync.Mutex // guards the fields below
 	conns                []*faultyConn
@@ -54,6 +57,9 @@ func (l *faultyLink) dialAddress(ctx context.Context, address string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
+	if delay := l.uplinkDelay.Load(); delay > 0 {
+		conn = newDelayedConn(conn, time.Duration(delay))
+	}
 	if bytesPerSecond := l.uplinkBytesPerSecond.Load(); bytesPerSecond > 0 {
 		conn = newSlowConn(conn, int(bytesPerSecond))
 	}
@@ -83,6 +89,26 @@ func newSlowConn(socket net.Conn, bytesPerSecond int) net.Conn {
 
 func (c *slowConn) Write(buffer []byte) (int, error) { return c.queue.Write(buffer) }
 func (c *slowConn) Close() error                     { return errors.Join(c.queue.Close(), c.Conn.Close()) }
+
+// newDelayedConn returns a connection whose writes arrive after delay, in order and at any rate.
+func newDelayedConn(socket net.Conn, delay time.Duration) net.Conn {
+	pipe := newMemoryPipe()
+	conn := &slowConn{Conn: socket, queue: &memoryConn{inbound: pipe, outbound: pipe}}
+	go func() {
+		packet, previous := make([]byte, 64<<10), make(chan struct{})
+		close(previous)
+		for count, err := conn.queue.Read(packet); err == nil; count, err = conn.queue.Read(packet) {
+			data, predecessor, written := slices.Clone(packet[:count]), previous, make(chan struct{})
+			previous = written
+			time.AfterFunc(delay, func() {
+				defer close(written)
+				<-predecessor
+				_, _ = socket.Write(data)
+			})
+		}
+	}()
+	return conn
+}
 
 func (l *faultyLink) addConnection(socket net.Conn) net.Conn {
 	l.mutex.Lock()

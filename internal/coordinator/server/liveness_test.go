@@ -167,3 +167,18 @@ func TestOnlyTheNodeWithASlowNetworkShedsItsClients(t *testing.T) {
 		require.Equal(t, dialCount, staying.link.dialCount.Load())
 	})
 }
+
+func TestSessionStartsAndLastsWithARoundTripAboveTheSilenceTimeout(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		studio := cluster.startStudios(1)[0]
+		studio.link.uplinkDelay.Store(int64(3 * time.Second))
+		dialCount, synchronizationCount := studio.link.dialCount.Load(), studio.getSynchronizationCount()
+		studio.link.cutConnections()
+		time.Sleep(time.Minute)
+		require.Equal(t, synchronizationCount+1, studio.getSynchronizationCount())
+		_, err := studio.GetSharing(cluster.ctx)
+		require.NoError(t, err)
+		require.Equal(t, dialCount+1, studio.link.dialCount.Load())
+	})
+}

@@ -88,6 +88,23 @@ func (l *Log) WaitForConfirmation(ctx context.Context) bool {
 	return err == nil
 }
 
+// WaitUntilInForce reports whether the log is synchronized and confirmed by deadline. It waits until extendedDeadline while the log is
+// synchronized or isConnected returns true, and no synchronization has failed.
+func (l *Log) WaitUntilInForce(ctx context.Context, deadline, extendedDeadline time.Time, isConnected func() bool) bool {
+	isInForce := func(current *policy.Policy) bool { return current.IsSynchronized && current.IsConfirmed() }
+	shortCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if _, err := l.WaitUntil(shortCtx, isInForce); err == nil {
+		return true
+	}
+	longCtx, cancel := context.WithDeadline(ctx, extendedDeadline)
+	defer cancel()
+	current, _ := l.WaitUntil(longCtx, func(current *policy.Policy) bool {
+		return isInForce(current) || (!current.IsSynchronized && !isConnected()) || l.GetProblem() != ""
+	})
+	return current != nil && isInForce(current)
+}
+
 // Synchronize reads the commit point, and commits every restriction that it lacks.
 func (l *Log) Synchronize(ctx context.Context) error {
 	if err := l.exchange.Acquire(ctx, 1); err != nil {

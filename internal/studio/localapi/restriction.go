@@ -17,7 +17,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
-	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 const (
@@ -77,23 +76,15 @@ func (s *Server) waitForOutcome(ctx context.Context) (result outcome, err error)
 	if waitOnce, isRestriction := ctx.Value(outcomeKey{}).(func() (outcome, error)); isRestriction {
 		return waitOnce()
 	}
-	shortCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
+	startTime := time.Now()
 	if !s.decisions.GetPolicy().IsSynchronized {
 		if result.isStudioRemoved, err = s.checkMembership(ctx, confirmationTimeout); err != nil || result.isStudioRemoved {
 			return result, err
 		}
 	}
-	isInForce := func(current *policy.Policy) bool { return current.IsSynchronized && current.IsConfirmed() }
-	if _, err = s.decisions.WaitUntil(shortCtx, isInForce); err == nil {
-		return outcome{isConfirmed: true}, nil
-	}
-	longCtx, cancel := context.WithTimeout(ctx, cmp.Or(s.config.CoordinatorTimeout, coordinatorTimeout)-confirmationTimeout)
-	defer cancel()
-	current, _ := s.decisions.WaitUntil(longCtx, func(current *policy.Policy) bool {
-		return isInForce(current) || !current.IsSynchronized || s.decisions.GetProblem() != ""
-	})
-	if current != nil && isInForce(current) {
+	// A restriction that aborts an upload closes the connection, and the next session takes five round trips to commit it.
+	extendedDeadline := startTime.Add(cmp.Or(s.config.CoordinatorTimeout, coordinatorTimeout))
+	if s.decisions.WaitUntilInForce(ctx, startTime.Add(confirmationTimeout), extendedDeadline, s.client.IsConnected) {
 		return outcome{isConfirmed: true}, nil
 	}
 	result.isStudioRemoved, err = s.checkMembership(ctx, recheckTimeout)
