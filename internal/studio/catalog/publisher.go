@@ -31,15 +31,6 @@ type Descriptions struct {
 	Styles map[string]string `json:"styles"`
 }
 
-// descriptionTable has one value, under the empty key.
-var descriptionTable = records.NewTable[Descriptions]("descriptions")
-
-// PutDescriptions replaces all texts.
-func PutDescriptions(batch *records.Batch, texts Descriptions) {
-	maps.DeleteFunc(texts.Styles, func(_, text string) bool { return text == "" })
-	descriptionTable.Put(batch, "", texts)
-}
-
 // Config holds the dependencies of a Publisher.
 type Config struct {
 	Records   *records.Store
@@ -99,7 +90,7 @@ func (p *Publisher) Run(ctx context.Context) error {
 
 // GetDescriptions returns the texts, or none if their record cannot be decoded.
 func (p *Publisher) GetDescriptions() Descriptions {
-	texts, _, _ := descriptionTable.Get(p.config.Records, "")
+	texts, _ := readDescriptions(p.config.Records)
 	return texts
 }
 
@@ -135,14 +126,13 @@ func (d Descriptions) CheckBase(style, text string, baseText *string) error {
 func (p *Publisher) storeDescriptions(studio *string, styles map[string]string, checkStored func(Descriptions) error) error {
 	defer p.RequestPublication()
 	return p.config.Records.Update(func(batch *records.Batch) error {
-		stored, _, err := descriptionTable.Get(batch, "")
+		stored, err := readDescriptions(batch)
 		next := Descriptions{Studio: *cmp.Or(studio, &stored.Studio), Styles: map[string]string{}}
 		maps.Copy(next.Styles, stored.Styles)
 		for style, text := range styles {
 			next.Styles[style], err = text, cmp.Or(err, ValidateDescription(text))
 		}
-		PutDescriptions(batch, next)
-		return cmp.Or(err, checkStored(stored), ValidateDescription(next.Studio), checkTotalSize(stored, next))
+		return cmp.Or(err, putChanges(batch, stored, next), checkStored(stored), ValidateDescription(next.Studio), checkTotalSize(stored, next))
 	})
 }
 
@@ -157,12 +147,13 @@ func (p *Publisher) DeleteDescription(style string) error {
 // DeleteStoredDescription is Publisher.DeleteDescription for a home without an agent.
 func DeleteStoredDescription(tables *records.Store, style string) error {
 	return tables.Update(func(batch *records.Batch) error {
-		stored, _, err := descriptionTable.Get(batch, "")
-		if stored.Styles[style] != "" {
-			delete(stored.Styles, style)
-			PutDescriptions(batch, stored)
+		stored, err := readDescriptions(batch)
+		if stored.Styles[style] == "" {
+			return err
 		}
-		return err
+		next := Descriptions{Studio: stored.Studio, Styles: maps.Clone(stored.Styles)}
+		delete(next.Styles, style)
+		return cmp.Or(err, putChanges(batch, stored, next))
 	})
 }
 

@@ -245,3 +245,17 @@ func TestGapInTheSequenceNumbersPrunesNoEvent(t *testing.T) {
 	agent.appendProblems(1, "")
 	require.Len(t, agent.listNewEvents(), 4)
 }
+
+func TestSequenceNumbersIncreaseAfterTheStoreHasLostSyncedEvents(t *testing.T) {
+	agent := openTestAgent(t, "a", t.TempDir())
+	agent.appendProblems(1, "kept")
+	truncated := agent.fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	agent.appendProblems(2, "lost")
+	require.Len(t, agent.listNewEvents(), 3)
+	agent.fileSystem = truncated
+	agent.cutPower()
+	agent.appendProblems(1, "next")
+	events := agent.listNewEvents()
+	require.Len(t, events, 1)
+	require.EqualValues(t, 4, events[0].GetSequence())
+}

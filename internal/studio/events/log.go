@@ -3,14 +3,17 @@ package events
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -23,6 +26,10 @@ const MaxEventCount = 1000
 // followerTimeout is how long the events are kept that a waiting reader has not received. It exceeds the longest wait of a call.
 const followerTimeout = 2 * time.Minute
 
+// sequenceFileName has the sequence number of the newest visible event. A truncated write-ahead log looks like a complete one, so the store
+// cannot know which numbers it has lost. The file needs no sync, because it follows the store's.
+const sequenceFileName = "event-sequence-v1"
+
 // ListConditionKinds returns the kinds of the events that describe the condition of one process.
 func ListConditionKinds() []string {
 	return []string{kindProblem, kindProblemResolved, kindDisconnected, kindConnected, kindStandbyOutOfSync, kindStandbyInSync}
@@ -32,6 +39,8 @@ func ListConditionKinds() []string {
 type Log struct {
 	store  *store.Store
 	logger *slog.Logger
+	// sequencePath ends with sequenceFileName.
+	sequencePath string
 
 	mutex sync.Mutex
 	// lastSequence is that of the newest visible event. appended is closed when it rises.
@@ -44,7 +53,11 @@ type Log struct {
 // Open returns the log of records, after it has moved the files of format version 1 in stateDirectory there.
 func Open(records *store.Store, stateDirectory string, logger *slog.Logger) (*Log, error) {
 	log := &Log{store: records, logger: logger, appended: make(chan struct{}), followerTimes: map[uint64]time.Time{}}
+	log.sequencePath = filepath.Join(stateDirectory, sequenceFileName)
 	err := log.importVersion1(stateDirectory)
+	if encoded, _ := blobfile.Read(log.sequencePath); err == nil && len(encoded) == 8 {
+		err = records.RaiseEventSequence(binary.BigEndian.Uint64(encoded))
+	}
 	if err == nil {
 		log.lastSequence, err = records.GetEventSequence()
 	}
@@ -90,6 +103,9 @@ func (l *Log) PublishEvents(describeEvent func(*storepb.Event) string) error {
 	})
 	if err := errors.Join(err, l.pruneEvents(), l.store.Sync()); err != nil {
 		return err
+	}
+	if err := blobfile.WriteUnsynced(l.sequencePath, binary.BigEndian.AppendUint64(nil, storedSequence)); err != nil {
+		l.logger.Warn("cannot store the copy of the events' sequence number", "error", err)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

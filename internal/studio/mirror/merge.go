@@ -224,7 +224,14 @@ func (m *merger) mergeMixes() error {
 func (m *merger) mergeState() error {
 	retention := store.Retention{
 		OldestLedgerUnixMs: time.Now().Add(-ledger.RetentionPeriod).UnixMilli(),
-		MaxEventCount:      events.MaxEventCount, OmittedEventKinds: events.ListConditionKinds(),
+		MaxEventCount:      events.MaxEventCount, OmittedEventKinds: events.ListConditionKinds(), HookPosition: math.MaxUint64,
+	}
+	err := m.visitValues(stateCollection, []string{store.FormatHookKey()}, 1, func(item *mirrorpb.Item) (err error) {
+		retention.HookPosition, err = store.DecodeHookPosition(item.GetValue())
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	keys := m.listKeys(stateCollection, store.IsMergedKey)
 	return m.visitValues(stateCollection, keys, maxRequestItemCount, func(item *mirrorpb.Item) error {

@@ -44,7 +44,7 @@ func countEntries(t *testing.T, agent *studiotest.Agent, isCounted func(*apiv1.L
 
 // localFilePattern matches what belongs to one home, is computed again, or is replicated by record.
 var localFilePattern = regexp.MustCompile(`^(agent-address|instances\.json|.*\.lock|.*\.tmp|(identity|state)/records|` +
-	`identity/(credentials\.pem|profile\.json|generation\.json|lease\.json|revocation.*)|state/(store|images|warm-starts)/.*|state/(fingerprints|data-directory|directory-stamp|\.tracks).*)$`)
+	`identity/(credentials\.pem|profile\.json|generation\.json|lease\.json|revocation.*)|state/(store|images|warm-starts)/.*|state/(event-sequence|fingerprints|data-directory|directory-stamp|\.tracks).*)$`)
 
 // requireReplicatedFiles fails when the agent gains a kind of file that is neither replicated nor known to be local.
 func requireReplicatedFiles(t *testing.T, agentHome, standbyHome string) {

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -121,6 +122,20 @@ type Retention struct {
 	MaxEventCount      int
 	// OmittedEventKinds describe the condition of one process, whose end no later event reports.
 	OmittedEventKinds []string
+	// HookPosition is the result of DecodeHookPosition for the other home.
+	HookPosition uint64
+}
+
+// FormatHookKey returns the key of the hook's state.
+func FormatHookKey() string { return string(hookStateKey) }
+
+// DecodeHookPosition returns the sequence number after which a home's events still await its hook. value is that of FormatHookKey.
+func DecodeHookPosition(value []byte) (uint64, error) {
+	state := &storepb.HookState{}
+	if err := proto.Unmarshal(value, state); err != nil || state.GetIsDisabled() {
+		return math.MaxUint64, err
+	}
+	return state.GetPosition(), nil
 }
 
 // IsMergedKey reports whether MergeValue uses the other home's value of key. For any other, the agent's value replaces it.
@@ -141,13 +156,14 @@ func (s *Store) MergeValue(key string, value []byte, retention Retention) error 
 		if err := proto.Unmarshal(value, event); err != nil || slices.Contains(retention.OmittedEventKinds, event.GetEvent().GetKind()) {
 			return err
 		}
-		return s.mergeEvent(event, retention.MaxEventCount)
+		return s.mergeEvent(event, retention)
 	}
 	return s.AddStyleHolders(strings.Fields(string(value)))
 }
 
-// mergeEvent omits an event that was never shown, that is pruned, or that this store has reported again after a takeover.
-func (e *Events) mergeEvent(stored *storepb.Event, maxEventCount int) error {
+// mergeEvent omits an event that was never shown, that is pruned, or that this store has reported again after a takeover. One that awaits
+// a hook gets the next sequence number, because this home's hook has passed its own.
+func (e *Events) mergeEvent(stored *storepb.Event, retention Retention) error {
 	e.eventMutex.Lock()
 	defer e.eventMutex.Unlock()
 	event := stored.GetEvent()
@@ -157,7 +173,7 @@ func (e *Events) mergeEvent(stored *storepb.Event, maxEventCount int) error {
 	isOmitted, laterCount := stored.GetRecord() != nil, 0
 	err := visitMessages(e.database, keyRange{lower: makeEventKey(stored), upper: []byte{prefixEvent + 1}}, func(later *storepb.Event) error {
 		laterCount++
-		if isOmitted = isOmitted || laterCount >= maxEventCount || later.GetEvent().GetSequence() == event.GetSequence() ||
+		if isOmitted = isOmitted || laterCount >= retention.MaxEventCount || later.GetEvent().GetSequence() == event.GetSequence() ||
 			isRepetition(later.GetEvent()); isOmitted {
 			return ErrStop
 		}
@@ -165,6 +181,13 @@ func (e *Events) mergeEvent(stored *storepb.Event, maxEventCount int) error {
 	})
 	if err != nil || isOmitted {
 		return err
+	}
+	if event.GetSequence() > retention.HookPosition {
+		lastSequence, err := e.GetEventSequence()
+		if err != nil {
+			return err
+		}
+		event.Sequence = lastSequence + 1
 	}
 	return e.PutEvent(stored)
 }
