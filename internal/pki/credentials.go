@@ -118,7 +118,7 @@ func (c *Credentials) Save(home string, profile Profile) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	directory := GetIdentityDirectory(home)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := atomicfile.CreateDirectory(directory, 0o700); err != nil {
 		return err
 	}
 	err := errors.Join(writeProfile(home, profile), c.writeRevocationList(home),

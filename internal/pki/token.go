@@ -133,7 +133,7 @@ func (t *Token) PrepareKey(home string) (crypto.Signer, error) {
 		if keyPair, err = generateCertificate(newTemplate(RoleRenewal, t.Studio, 0), nil); err != nil {
 			return nil, err
 		}
-		if err = os.MkdirAll(filepath.Dir(path), 0o700); err == nil {
+		if err = atomicfile.CreateDirectory(filepath.Dir(path), 0o700); err == nil {
 			err = writeKeyPair(path, keyPair)
 		}
 	}
