@@ -119,3 +119,14 @@ def test_mask_inside_a_margin_is_that_of_go(samples: Path, name: str, size: int)
 def test_packaged_weights_are_those_of_go(name: str, go_path: str) -> None:
     packaged = REPOSITORY / "clients/python/sketchmix/builtin" / name
     assert packaged.read_bytes() == (REPOSITORY / "internal/model/gan" / go_path).read_bytes()
+
+
+def test_export_with_a_damaged_weight_is_refused(tmp_path: Path) -> None:
+    path, tensors = tmp_path / "mix.safetensors", {"b": torch.tensor([2.0]), "a": torch.tensor([[1.0]])}
+    header = json.dumps({"model": "sketch16-v2", "members": []})
+    checksum = f"{zlib.crc32(np.array([1, 2], '<f4').tobytes()):08x}"
+    safetensors.torch.save_file(tensors, path, {"sketchmix_generator": header, "sketchmix_checksum": checksum})
+    load_generator(path)
+    path.write_bytes(path.read_bytes()[:-1] + b"\x41")
+    with pytest.raises(ValueError, match="is damaged"):
+        load_generator(path)

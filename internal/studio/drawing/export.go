@@ -2,17 +2,24 @@ package drawing
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/model/retired"
 	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
+
+// checksumKey has the result of computeChecksum. Exports of 2f407166 and earlier lack it.
+const checksumKey = "sketchmix_checksum"
 
 // IsBuiltIn reports whether the generators of a model draw without an external trainer.
 func IsBuiltIn(modelName string) bool {
@@ -41,8 +48,24 @@ func ExportGenerator(spec *apiv1.MixSpec, stored *storepb.Generator, request *ap
 		return nil, err
 	}
 	maps.Copy(metadata, generator.GetMetadata())
-	file, err := safetensors.EncodeTensors(generator.GetTensors(), metadata)
+	file, err := encodeExport(generator.GetTensors(), metadata)
 	return [][]byte{file}, err
+}
+
+// encodeExport adds checksumKey to metadata.
+func encodeExport(tensors []model.NamedTensor, metadata map[string]string) ([]byte, error) {
+	metadata[checksumKey] = computeChecksum(tensors)
+	return safetensors.EncodeTensors(tensors, metadata)
+}
+
+// computeChecksum returns the CRC-32 of the values of tensors, in the order of their names, as little-endian float32.
+func computeChecksum(tensors []model.NamedTensor) string {
+	checksum := crc32.NewIEEE()
+	byName := func(first, second model.NamedTensor) int { return cmp.Compare(first.Name, second.Name) }
+	for _, tensor := range slices.SortedFunc(slices.Values(tensors), byName) {
+		_ = binary.Write(checksum, binary.LittleEndian, tensor.Values) // A hash returns no error.
+	}
+	return fmt.Sprintf("%08x", checksum.Sum32())
 }
 
 // ImportGenerator is the inverse of ExportGenerator for a built-in model.
@@ -63,6 +86,9 @@ func ImportGenerator(file []byte) (*Generator, error) {
 	tensors, err := safetensors.DecodeTensors(file)
 	if err != nil {
 		return nil, err
+	}
+	if expected := metadata[checksumKey]; expected != "" && computeChecksum(tensors) != expected {
+		return nil, fmt.Errorf("it is damaged, because its weights differ from its %s; export it again", checksumKey)
 	}
 	generator, err := gan.LoadGeneratorFromTensors(tensors, metadata)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/model/retired"
 	"github.com/sketchmix/sketchmix/internal/model/safetensors"
 )
@@ -46,4 +47,18 @@ func TestExportOfTheFirstReleaseDrawsAsALaterExportDoes(t *testing.T) {
 	})
 	require.Equal(t, expected, drawPixels(map[string]string{weightsKey: "paris=0.75,milan=0.25"}))
 	require.NotEqual(t, expected, drawPixels(map[string]string{weightsKey: "paris=0.25,milan=0.75"}))
+}
+
+func TestExportWithADamagedWeightIsRefused(t *testing.T) {
+	metadata := gan.BuildRetiredMetadata("sketch16-v1", []string{"paris", "milan"}, []float64{0.5, 0.5})
+	generator, err := gan.LoadGeneratorFromTensors(retired.NewStyles(16, []string{"paris", "milan"}).ListTensors(), metadata)
+	require.NoError(t, err)
+	metadata[modelKey], metadata[weightsKey] = "sketch16-v1", "paris=0.5,milan=0.5"
+	file, err := encodeExport(generator.GetTensors(), metadata)
+	require.NoError(t, err)
+	_, err = ImportGenerator(file)
+	require.NoError(t, err)
+	file[len(file)-4] ^= 1
+	_, err = ImportGenerator(file)
+	require.ErrorContains(t, err, "is damaged")
 }

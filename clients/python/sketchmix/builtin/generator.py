@@ -107,4 +107,9 @@ def load_generator(path: str | Path) -> Generator:
     seed = int(metadata.get("sketchmix_seed", 0))
     proportions = {member["studio"]: member["proportions"] for member in header["members"] if "proportions" in member}
     tensors, model = safetensors.torch.load_file(path), header["model"]
+    checksum = 0
+    for name in sorted(tensors):
+        checksum = zlib.crc32(tensors[name].float().numpy().astype("<f4").tobytes(), checksum)
+    if metadata.get("sketchmix_checksum") not in (None, f"{checksum:08x}"):
+        raise ValueError(f"{path} is damaged, because its weights differ from its sketchmix_checksum; export it again")
     return Generator(tensors, PHOTO_SHAPES[model], weights, seed, int(model[-1]), proportions, header.get("blend_version", 0))
