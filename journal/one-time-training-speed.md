@@ -92,7 +92,8 @@ dashes for about half of the seeds.
 
 ## The pairs and steps were restored
 
-The row with 700 pairs had one seed, and most real studios have more pairs than that. It was repeated with 859 pairs of real photos. The table has the mean style distance in thousandths, as
+The row with 700 pairs had one seed. It was repeated with 859 pairs of real photos, which was a wrong model of a studio: an agent samples 256, so only the steps matter to it.
+The table has the mean style distance in thousandths, as
 the teacher's and the shared generator's. With 4 seeds, a teacher's mean has a standard error of 2 to 4, and a generator's of 1 to 6. That of dots is up to 12.
 
 | Style × seeds | 09d6f8be | 512 pairs, 4,048 steps | 512, 6,000 | 768, 4,048 | **768, 6,000** |

@@ -50,43 +50,48 @@ argues why no fix exists. **Open** means that no attempt is on record.
 | R37 | Memory exceeds the figures | Fixed in part | concurrent-draws-exhaust-memory; the worker and the keys of 10,000 studios are open |
 | R38 | Python lacks proportions; the average gains little | Fixed; stated | proportions.md; docs/method.md |
 | R39 | A test counts two dials | Fixed | uplink-cap-pause-redials |
-| R43, R44, R45 | Three tests accept a refusal or repeat a call | **Open** | Unchanged. Their repetitions are bounded by a timeout or a count. |
+| R43 | The recovery's test accepts a refusal | Argued | The refused plan names a disk that no longer exists, so the administrator must confirm another. |
+| R44 | A test's helper repeats an unconfirmed widening | **Open** | The test's timeout bounds it. A count would fail on a starved host. |
+| R45 | A crash test repeats up to 5 attempts | Attempted | On the simulated clock, its case with a partitioned leader hung. The cause was not traced. |
 | R46 | The page's test accepts a poor mix | Fixed | review-of-changed-tests.md |
 | R47 | The verdict's limits were widened | Attempted | A new blind test in verdict.md |
 | R48 | CI has one seed | Attempted | host-dependent-tests.md; other seeds found three bugs of holds |
 | R49, R51, R52 | Untried faults | Tried in part | Not clock jumps, a real LAN, or 30 days without contact |
-| R50 | A missing directory fsync | **Open** | ext4 hides it, and the agent's files have no simulated disk |
+| R50 | A missing directory fsync | Fixed | identity-directory-is-not-synced, by reading. The agent's files still have no simulated disk. |
 | R53, R54, R56 | Damage in a standby; two changed copies; consent after a download | Fixed | damaged-standby-replaces-generator, merge-revives-deleted-pair, mix-completes-from-withdrawn-deposit |
 | R55 | A wrong clock orders records | Attempted | merging-homes.md; restore-clock |
-| R57 | No real editor, wearer or designer | **Open** | None was available |
+| R57 | No real editor, wearer or designer | Tried in part | Inkscape, in vectorizer.md. Illustrator, wearers and designers were not available. |
 | Operator | A restore renames a standby, loses mix counts or its removal; a promotion lowers the lease's counter | Fixed | restore-renames-standby, terms.md, rollback-loses-change-of-standby |
 | Operator | A revocation ends `--end-with-withdrawal` styles; only upgraded agents are witnesses; the original home's removal causes no `holder_revoked`; "88e3997 or earlier" below level 4 | **Open** | Not reproduced or judged. The second and the last end with the upgrade from 88e3997. |
 | Operator | A revoked requester's mix names its partners as blocking; sketches with a dark frame are skipped | **Open** | |
 | Clients | A worker stays with a fenced copy; an export counts twice; a cut-off agent confirms a correction or serves a revoked worker | Fixed in part | cut-off-agent-confirms-correction, cut-off-agent-serves-reads. The first two were not reproduced. |
 | Clients | A join keeps the cached homes; a list as `hook`; scrypt's work factor; idle syncs; timers in a suspension | Fixed | small-leads-of-the-agent |
 | Clients | A trainer gets an earlier term's `local_state` after two takeovers | Fixed | small-leads-of-the-agent |
-| Clients | `GetDeposit` does not resume; a round trip above 2.2 s may hold no session | **Open** | |
+| Clients | `GetDeposit` does not resume; a round trip above 2.2 s holds no session; a slow link fails `studio pause` | Fixed | slow-links |
 | Clients | A head is not clipped | Stated | docs/formats.md. The requester's verdict judges it. |
 | Clients | `read_pairs()` has a converted copy twice; `standby list` needs a home; a call can take 1.5 times `--agent-timeout`; the Go example needs `internal/pki` | **Open** | |
 | Standby | A token outlives its issuer or a suspension; copies on Windows; open files on Windows; witnesses | Fixed | standby-token-outlives-issuer, standby-on-other-systems.md, successor-is-no-witness |
 | Standby | `studio share` takes the store's lock; a merge leaves a key unused | Fixed | agent-refused-beside-a-command; `MergeKeyrings` |
-| Standby | A merge keeps one home's descriptions, orders names by the clock, and adds events that no hook gets | **Open** | |
+| Standby | A merge keeps one home's descriptions, and adds events that no hook gets; a truncated log repeats event numbers | Fixed | merge-loses-descriptions-and-events |
 | Standby | A scan's record is lost on a full disk, so an outdated copy can match | Fixed | small-leads-of-the-agent |
-| Standby | A truncated log repeats event numbers; a `takeover` event without a name after a join; a promoted copy's original never merges | **Open** | |
+| Standby | A merge orders mixes' names by the clock; a `takeover` event without a name after a join; a promoted copy's original never merges | **Open** | The first is a case of restore-clock. |
 | Standby | A standby that restores the other home's backup waits as a copy; a restore revives a removed one | Stated; fixed | docs/standby.md; rollback-loses-change-of-standby |
 | Guards | A designer reads the owner's events | Fixed | designer-reads-owner-events |
 | Guards | A malformed lease; the memory of the nodes' requests | Fixed | lease-accepts-malformed-values, several-studios-exhaust-a-node |
 | Guards | Reads delay a withdrawal; any client can use the handshakes for named nodes; `PresentPin` has no rate | Attempted; **open** | dials-exclude-other-studios reserves some handshakes |
-| Guards | The memory of `Draw`, `CompleteTask` and the standby's stream; tombstones of blends | **Open** | Each needs a token of the studio. |
+| Guards | The memory of `Draw` and `CompleteTask` | Fixed | empty-entries-exhaust-the-agent |
+| Guards | The memory of the standby's stream; tombstones of blends | **Open** | Each needs a token of the studio. |
 | Guards | A tiny faulty deposit clips an honest one | Limit | A member can send useless deltas. |
-| Guards | Bidirectional controls; paths that are not UTF-8; an export has no checksum | **Open** | |
+| Guards | An export has no checksum | Fixed | damaged-export-draws |
+| Guards | Bidirectional controls; paths that are not UTF-8 | **Open** | |
 | Deposits | A copied `state/` is not synced; seven errors block a mix | Fixed | copied-state-is-not-synced, generator-task-never-retried |
 | Deposits | A stale home or an undecoded edit keeps a superseded deposit; 16 replacements | Fixed | stale-home-keeps-deposit, undecoded-edit-keeps-deposit, seventeenth-withdrawal-drops-a-partner |
-| Deposits | A requester can download its committed version after a withdrawal | **Open** | It has the ended deposit's delta, but no head. The mix needs it to continue with a replacement. |
+| Deposits | A requester can download its committed version after a withdrawal | Fixed in part | version-after-withdrawal; withdrawn-average |
 | Deposits | A removed studio cannot train its live mixes again | Limit | A removal must delete its heads. |
 | Sharing | A deleted link target; offline use does not widen | Fixed | failed-scan-keeps-deposit; `Consent.IsWiderThan` |
 | Sharing | Resemblance varies; `style release` during the first import | Attempted | style-membership.md, style-command-waits-for-hashing |
-| Sharing | Relaxed terms precede the end of a derived deposit; an import precedes a scan; a mix that holds block names no cause | **Open** | Only gray models still derive styles. |
+| Sharing | Relaxed terms precede the end of a derived deposit | Fixed | looser-terms-free-derived-deposit |
+| Sharing | An import precedes a scan; a mix that holds block names no cause | **Open** | |
 | Files | An edit outside a file's middle; a stalled or unmounted backup disk; a copy's rotation | Fixed | edit-with-equal-middle, stalled-share-blocks-schedule, backups-below-unmounted-disk, restored-copy-rotates-backups |
 | Files | A UTF-16 line in a UTF-8 list | Fixed | style-list-in-windows-1252; the list is refused |
 | Files | The status names a deleted backup; planar YCbCr TIFF and monochrome AVIF differ | **Open** | |

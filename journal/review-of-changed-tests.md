@@ -74,3 +74,6 @@ None had to be restored.
 All 13 scripts of unusual inputs passed, and 149 of the 161 scripts of bugs. None showed its bug. Twelve failed in their setup: nine expect an unconfirmed restriction to exit with 0, two wait for
 feature level 4, and one was already outdated. Copies of those eleven passed on c97eedda. They accept that exit status only for the one call and its message, or wait for level 5.
 In one of the nine, nothing was cut off: with a delay of 1.1 s on the link, `studio pause` was not confirmed within its 5 s.
+
+A second model compared the copies with their originals. That last change had hidden [a bug](bugs/slow-links.md), and the original script now passes. No other change touches a verdict, and all nine
+copies that accept the exit status still show their bugs on 178d49d. Three also accept it in their controls, whose links are up, which is looser than needed. The two that wait for level 5 were only read.

@@ -31,7 +31,10 @@ Drawing 100 photos at the default size went from 12 to 15 CPU-seconds, as SVG fr
 ## Decisions
 
 Scores did not show most of these defects. They were found in enlarged renderings, judged by a model. No designer has seen the
-files, and none was opened in Illustrator or Inkscape.
+files, and none was opened in Illustrator.
+
+Inkscape 1.2.2 later rendered 12 SVG and 12 PDF files, of three styles and four photos, and found the four layers in the SVG file that was queried. Ten SVG files differ from the PNG file by
+under 0.5 levels on average. The two of a printed dress in hatch and pencil differ by 4.8, because they simplify the grain. The 6 of each format that were viewed look right (model-labelled).
 
 | Defect of the direct port | Tried | Kept |
 |---|---|---|
