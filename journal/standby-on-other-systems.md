@@ -12,7 +12,7 @@ No real Windows or macOS machine was at hand.
 
 The lease's safety reads no clock, and the other timers only delay a retry. The digest of a data directory holds no file time.
 
-On macOS and Linux, a change of the attributes of `state/directory-id`, as by `chmod -R`, makes the home a copy. That costs a takeover or a
+On macOS, and [formerly on Linux](bugs/changed-attributes-make-a-copy.md), a change of the attributes of `state/directory-id`, as by `chmod -R`, makes the home a copy. That costs a takeover or a
 promotion, and no data.
 
 ## Running the tests under Wine

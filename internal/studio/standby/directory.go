@@ -12,10 +12,17 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
+func getDirectoryIDPath(home string) string {
+	return filepath.Join(pki.GetStateDirectory(home), "directory-id")
+}
+
 // identifyDirectory returns a number that is never 0, survives a reboot and a rename of home, and differs in every file-level copy. It
 // comes from those attributes of an empty file that no program can set, and is lost with the state directory or a restored stamp.
 func identifyDirectory(home string) (uint64, error) {
-	path := filepath.Join(pki.GetStateDirectory(home), "directory-id")
+	if directoryID := readStopMarker(home); directoryID != 0 {
+		return directoryID, nil
+	}
+	path := getDirectoryIDPath(home)
 	if isStampRestored(home) {
 		if err := atomicfile.RemoveAll(path); err != nil {
 			return 0, err
@@ -30,7 +37,12 @@ func identifyDirectory(home string) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	attributes, err := describeFileCreation(path)
+	fileID, err := computeFileID(home)
+	return resolveAlias(home, fileID), err
+}
+
+func computeFileID(home string) (uint64, error) {
+	attributes, err := describeFileCreation(getDirectoryIDPath(home))
 	digest := fnv.New64a()
 	_, _ = digest.Write([]byte(attributes)) // It never fails.
 	return digest.Sum64() | 1, err

@@ -51,18 +51,19 @@ func updateStamp(home string) error {
 // startStampUpdates updates the stamp once, and then regularly while the studio has a standby. The role's own writes report a
 // failing disk.
 func (h *Home) startStampUpdates() (stop func()) {
-	_ = updateStamp(h.config.Home)
+	keeper := newIDKeeper(h.config.Home, h.directoryID)
 	ctx, cancel := context.WithCancel(context.Background())
 	var loop sync.WaitGroup
 	loop.Go(func() {
 		for clock.Sleep(ctx, stampInterval) == nil {
 			if h.HasStandby() {
-				_ = updateStamp(h.config.Home)
+				keeper.updateStamp()
 			}
 		}
 	})
 	return func() {
 		cancel()
 		loop.Wait()
+		keeper.writeStopMarker()
 	}
 }

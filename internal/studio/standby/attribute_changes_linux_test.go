@@ -1,0 +1,70 @@
+package standby
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// waitForFileClockTick returns once the kernel's file times, which advance in steps of some milliseconds, have changed.
+func waitForFileClockTick(t *testing.T) {
+	probe := t.TempDir()
+	startTime := readBirthTime(probe)
+	if startTime.IsZero() {
+		t.Skip("the file system has no birth times")
+	}
+	for readBirthTime(probe).Equal(startTime) {
+		require.NoError(t, os.Remove(probe))
+		require.NoError(t, os.Mkdir(probe, 0o700))
+	}
+}
+
+func TestOnlyCopiesAndRestoresChangeTheDirectoryID(t *testing.T) {
+	t.Parallel()
+	for script, isSameDirectory := range map[string]bool{
+		"chmod -R go-rwx home":                             true,
+		"chown -R $(id -u) home":                           true,
+		"cp -al home new-links":                            true,
+		"mv home moved && cp -a moved home":                false,
+		"mv home moved && cp -r moved home":                false,
+		"rm -r home && cp -a backup home":                  false,
+		"cp -a backup/. home":                              false,
+		"rm -rf home/state/*stop && cp -a backup/. home":   false,
+		"cp -a running/. home":                             false,
+		"cp -alf links/state/directory-stamp home/state":   false,
+		"rm home/state/directory-id && chmod -R go-r home": false,
+	} {
+		for _, isRunning := range []bool{false, true} {
+			home := filepath.Join(t.TempDir(), "home")
+			runScript := func(text string) {
+				waitForFileClockTick(t)
+				command := exec.CommandContext(t.Context(), "sh", "-c", text)
+				command.Dir = filepath.Dir(home)
+				output, err := command.CombinedOutput()
+				require.NoError(t, err, string(output))
+			}
+			startHome := func() *idKeeper {
+				directoryID, err := identifyDirectory(home)
+				require.NoError(t, err)
+				return newIDKeeper(home, directoryID)
+			}
+			original := startHome()
+			runScript("cp -a home running && cp -al home links")
+			original.writeStopMarker()
+			runScript("cp -a home backup")
+			if keeper := startHome(); isRunning {
+				runScript(script)
+				keeper.updateStamp() // The process then crashes.
+			} else {
+				keeper.writeStopMarker()
+				runScript(script)
+			}
+			nextID := startHome().directoryID
+			require.Equal(t, isSameDirectory, nextID == original.directoryID, "script %q, isRunning %t", script, isRunning)
+			require.Equal(t, nextID, startHome().directoryID, "the ID outlasts a crash")
+		}
+	}
+}
