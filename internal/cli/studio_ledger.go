@@ -91,7 +91,7 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 				if line.Kind, contents = "overhead", "(overhead: TLS, framing, heartbeats, requests)"; line.IsTakeover {
 					contents = "(takeover: the previous agent's last entries may be missing until it returns)"
 				} else if line.IsStateLoss {
-					contents = "(state/ was lost: the earlier entries are missing, unless a backup or the standby has returned them)"
+					contents = "(state/ was lost or restored: earlier entries are missing, except those that a backup or the standby has returned)"
 				}
 				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes, contents)
 			} else {

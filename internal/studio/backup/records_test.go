@@ -293,3 +293,22 @@ func TestRepeatedIDMeansTheSameMixAfterAMergeAndAnImport(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreMarksTheGapOfANewLedgerOnce(t *testing.T) {
+	t.Parallel()
+	archive := archiveStore(t, coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home, func(records *store.Store) {
+		putLedgerEntries(t, records, &apiv1.LedgerEntry{UnixMs: 1, SizeBytes: 10})
+	})
+	home := t.TempDir()
+	for range 2 {
+		restoreHome(t, archive, home)
+		var isMarker []bool
+		useStore(t, home, func(records *store.Store) {
+			require.NoError(t, records.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
+				isMarker = append(isMarker, entry.GetIsStateLoss())
+				return nil
+			}))
+		})
+		require.Equal(t, []bool{false, true}, isMarker)
+	}
+}

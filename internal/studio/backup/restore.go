@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
@@ -69,7 +70,7 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if err := destination.CheckMerge(source); err != nil {
 		return result, err
 	}
-	if err := markNewHome(home); err != nil {
+	if err := errors.Join(markNewHome(home), markNewLedger(destination)); err != nil {
 		return result, err
 	}
 	if err := result.mergeRecords(staging, home, source, destination); err != nil {
@@ -77,6 +78,19 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	}
 	err = result.installIdentityFiles(staging, home, owner)
 	return result, err
+}
+
+// markNewLedger precedes the merge. A ledger that has only a backup's entries lacks the uploads since that backup.
+func markNewLedger(destination *store.Store) error {
+	isEmpty := true
+	err := destination.VisitLedger(0, func(*apiv1.LedgerEntry) error {
+		isEmpty = false
+		return store.ErrStop
+	})
+	if err != nil || !isEmpty {
+		return err
+	}
+	return destination.MarkLedgerGap()
 }
 
 func (r *RestoreResult) mergeRecords(staging, home string, source, destination *store.Store) (err error) {

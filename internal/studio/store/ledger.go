@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -17,6 +19,12 @@ type Ledger struct{ *database }
 // PutLedgerEntry stores entry under its time and id, replacing any entry with both.
 func (l *Ledger) PutLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
 	return l.putMessage(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), entry)
+}
+
+// MarkLedgerGap adds an entry which says that earlier ones may be missing.
+func (l *Ledger) MarkLedgerGap() error {
+	const entryID = math.MaxUint64 // No other entry of the same millisecond has it.
+	return l.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: time.Now().UnixMilli(), IsStateLoss: true}, entryID)
 }
 
 // DeleteLedgerEntry removes the entry that PutLedgerEntry stored with the same arguments. It leaves a tombstone,
