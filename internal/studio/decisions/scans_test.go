@@ -67,3 +67,26 @@ func TestHomeSkipsNoOwnerDecision(t *testing.T) {
 	complete.requireConfirmation(t)
 	require.ErrorIs(t, complete.GetPolicy().CheckAdmission(""), policy.ErrStale)
 }
+
+func TestStaleHomeWithdrawsAReplacedStyleOnlyIfItHadTheLastSharedPairs(t *testing.T) {
+	t.Parallel()
+	for _, hasLastSharedPairs := range []bool{true, false} {
+		coordinator, complete := startSharingHome(t)
+		backup := complete.copyRecords()
+		if hasLastSharedPairs {
+			require.NoError(t, complete.SetForbidsPrivateRequests(t.Context(), "owner", true))
+		} else {
+			require.NoError(t, complete.admitPairs('n'))
+		}
+		complete.requireConfirmation(t)
+		stale := coordinator.openLog(backup)
+		stale.requireConfirmation(t)
+		require.False(t, stale.GetPolicy().IsCurrent())
+		scanDigest := []byte("replaced")
+		require.NoError(t, stale.Restrict(&policypb.Record{
+			Id: stale.GenerateScanID(scanDigest), ScanDigest: scanDigest, Sharing: policy.ListStyleSharing(nil, ""),
+		}))
+		stale.requireConfirmation(t)
+		require.Equal(t, hasLastSharedPairs, policy.IsPrivate(coordinator.point.GetSharing(), ""))
+	}
+}

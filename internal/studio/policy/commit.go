@@ -44,8 +44,7 @@ func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
 }
 
 // buildReportedSharing returns the coordinator's consent after a report. A home that lacks records may lack a widening, so it applies
-// only its uncommitted ones. A stale home's scan may take a style for a replaced one that the complete home has shared, so that only ends
-// the style's deposits.
+// only its uncommitted ones.
 func (p *Policy) buildReportedSharing() *apiv1.Sharing {
 	enforced, limit := p.Point.GetSharing(), p.Sharing
 	if p.lacksRecords && !p.HasUncommitted(policypb.Kind_KIND_BASELINE) {
@@ -53,12 +52,20 @@ func (p *Policy) buildReportedSharing() *apiv1.Sharing {
 		for _, record := range p.uncommitted {
 			if record.GetKind() == policypb.Kind_KIND_JOIN {
 				limit = p.addSafeguards(applyRepeatedJoin(limit, record))
-			} else if p.IsCurrent() || !isAutomaticScan(record) {
+			} else if !p.mayBeOutdatedScan(record) {
 				limit = ApplySharing(limit, record)
 			}
 		}
 	}
 	return fitSafeguards(apiv1.IntersectSharing(enforced, p.omitSecretStyles(limit)), enforced)
+}
+
+// mayBeOutdatedScan reports whether record is a scan that may take a style for a replaced one which the complete home has shared. Such a
+// record only ends the style's deposits. That cannot be so if the style had the pairs that the studio last shared.
+func (p *Policy) mayBeOutdatedScan(record *policypb.Record) bool {
+	return !p.IsCurrent() && isAutomaticScan(record) && slices.ContainsFunc(record.GetSharing(), func(stated *apiv1.StyleSharing) bool {
+		return !slices.Contains(p.staleness.confirmedStyles, stated.GetStyle()) && !p.matchesDigest(p.committed.membership, stated.GetStyle())
+	})
 }
 
 // addSafeguards returns sharing with the home's approvals, terms and policy. A join keeps them, and a removal ends them without a record.
