@@ -543,8 +543,10 @@ type LocalMix struct {
 	HasKeyChanged bool `protobuf:"varint,22,opt,name=has_key_changed,json=hasKeyChanged,proto3" json:"has_key_changed,omitempty"`
 	// The mix has succeeded, but its requester's agent lacks the generator and cannot train it again.
 	IsGeneratorUnrecoverable bool `protobuf:"varint,23,opt,name=is_generator_unrecoverable,json=isGeneratorUnrecoverable,proto3" json:"is_generator_unrecoverable,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// repeated_mix and the mixes that it repeats in turn, newest first, including deleted ones. Only GetMix fills it.
+	RepeatedMixes []uint64 `protobuf:"varint,24,rep,packed,name=repeated_mixes,json=repeatedMixes,proto3" json:"repeated_mixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocalMix) Reset() {
@@ -736,6 +738,13 @@ func (x *LocalMix) GetIsGeneratorUnrecoverable() bool {
 		return x.IsGeneratorUnrecoverable
 	}
 	return false
+}
+
+func (x *LocalMix) GetRepeatedMixes() []uint64 {
+	if x != nil {
+		return x.RepeatedMixes
+	}
+	return nil
 }
 
 // MixStyle is one style of a mix.
@@ -1259,9 +1268,10 @@ func (x *FinishMixRequest) GetWithoutStudios() []string {
 }
 
 type RenameMixRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mix           string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name also selects the mixes of that name that the newest one repeats, as far as the caller may change them.
+	Mix           string `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1940,7 +1950,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\fStudioWeight\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05style\x18\x03 \x01(\tR\x05style\"\xa7\a\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\xce\a\n" +
 	"\bLocalMix\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -1970,7 +1980,8 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x0epreview_labels\x18\x14 \x03(\tR\rpreviewLabels\x12.\n" +
 	"\x13is_blend_unverified\x18\x15 \x01(\bR\x11isBlendUnverified\x12&\n" +
 	"\x0fhas_key_changed\x18\x16 \x01(\bR\rhasKeyChanged\x12<\n" +
-	"\x1ais_generator_unrecoverable\x18\x17 \x01(\bR\x18isGeneratorUnrecoverableB\t\n" +
+	"\x1ais_generator_unrecoverable\x18\x17 \x01(\bR\x18isGeneratorUnrecoverable\x12%\n" +
+	"\x0erepeated_mixes\x18\x18 \x03(\x04R\rrepeatedMixesB\t\n" +
 	"\a_eta_ms\"\x86\x02\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +

@@ -129,3 +129,16 @@ func TestRefreshDrawsWithItsPredecessorAndSiblingsAreAmbiguous(t *testing.T) {
 	_, err = studio.api.CancelMix(studio.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: "Coats"}))
 	require.ErrorContains(t, err, "coats-2")
 }
+
+func TestRenamingByNameIncludesTheRefreshedMixes(t *testing.T) {
+	_, studio := startStudiosWithOwnStyles(t)
+	original := studio.createNamedMix("owner", "spring-1", "Spring", 0)
+	refresh := studio.createNamedMix("owner", "spring-2", "Spring", original)
+	callAgent(studio, studio.api.RenameMix, &apiv1.RenameMixRequest{Mix: "Spring", Name: "Fall"})
+	require.Equal(t, refresh, studio.resolveSelector("Fall"))
+	_, err := studio.api.GetMix(studio.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: "Spring"}))
+	require.ErrorContains(t, err, "no mix has")
+
+	callAgent(studio, studio.api.RenameMix, &apiv1.RenameMixRequest{Mix: "spring-2", Name: "Winter"})
+	require.Equal(t, original, studio.resolveSelector("Fall"), "an ID selects one mix")
+}

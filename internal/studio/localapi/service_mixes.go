@@ -59,6 +59,11 @@ func (s *Server) createMix(
 	mix, err := s.submitOnce(ctx, request.GetId(), func() (*apiv1.Mix, error) {
 		mix, err := s.createMixWithoutCatalog(ctx, request, repeatedMix)
 		if mix == nil && err == nil {
+			mix, err = s.createMixWithCatalog(ctx, request, repeatedMix)
+		}
+		// The plan has chosen these weights, from an entry that may predate the terms.
+		if apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_TERMS && (repeatedMix != 0 || !hasWeights(request.GetWeights())) &&
+			s.fetchPartners(ctx, listStudios(request.GetWeights())) == nil {
 			return s.createMixWithCatalog(ctx, request, repeatedMix)
 		}
 		return mix, err
@@ -222,7 +227,9 @@ func (s *agentService) GetMix(ctx context.Context, request *selectorRequest) (*l
 	s.refreshRoles(ctx, record.GetMix())
 	view := s.buildView(getCaller(ctx), record)
 	view.Timing = s.describeTiming(ctx, record.GetMix())
-	return connect.NewResponse(view), nil
+	chain, err := s.listRepeatedMixes(record)
+	view.RepeatedMixes = chain[1:]
+	return buildResponse(view, err)
 }
 
 func (s *agentService) CancelMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
@@ -254,13 +261,20 @@ func (s *agentService) RenameMix(
 	ctx context.Context, request *connect.Request[apiv1.RenameMixRequest],
 ) (*localMixResponse, error) {
 	record, err := s.findChangeableMix(ctx, request.Msg.GetMix())
-	if err = cmp.Or(err, validateName(request.Msg.GetName())); err == nil {
-		err = s.mixes.RenameMix(getMixNumber(record), request.Msg.GetName())
-	}
-	if err != nil {
+	caller := getCaller(ctx)
+	lineage, lineageErr := s.findLineage(caller, request.Msg.GetMix())
+	if err := cmp.Or(err, lineageErr, validateName(request.Msg.GetName())); err != nil {
 		return nil, err
 	}
-	return buildResponse(s.readView(getCaller(ctx), getMixNumber(record)))
+	// The oldest is first, so that the old name never selects an older mix than before, also after a crash.
+	for _, member := range slices.Backward(lineage) {
+		if caller.IsOwner || s.hasRequested(caller, member) {
+			if err := s.mixes.RenameMix(getMixNumber(member), request.Msg.GetName()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return buildResponse(s.readView(caller, getMixNumber(record)))
 }
 
 // DeleteMix refuses the name of a refreshed mix, because the caller may mean the old one.

@@ -60,3 +60,13 @@ func TestReusedCatalogEntryLowersNoWeight(t *testing.T) {
 		})
 	}
 }
+
+func TestRefreshJustAfterStricterTermsLowersTheWeight(t *testing.T) {
+	studios := startStudios(t, "paris", "lagos")
+	paris, lagos := studios[0], studios[1]
+	paris.completeMix("first", listShares(0.6))
+	request := &apiv1.RepeatMixRequest{Mix: "first", Id: "second"}
+	studiotest.CallMethod(t, paris.PlanRepeatedMix, request)
+	lagos.shareUnder(true, &apiv1.Terms{MaxSharePercent: 20})
+	require.InDelta(t, 0.2, studiotest.CallMethod(t, paris.RepeatMix, request).GetStyles()[1].GetWeight(), apiv1.ShareTolerance)
+}

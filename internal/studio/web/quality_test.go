@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/common/webpage/browsertest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -14,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model/gan"
 	"github.com/sketchmix/sketchmix/internal/model/training"
 	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
 )
 
@@ -46,9 +48,9 @@ func (t poorTrainer) LearnPartner(ctx context.Context, task training.PartnerTask
 	return style, err
 }
 
-func TestDesignerSeesThatAPartnersStyleWasLearnedPoorly(t *testing.T) {
-	t.Parallel()
-	page, models := browsertest.OpenPage(t), gan.ListTestModels()
+// startRequesterOfPoorStyles returns paris, which marks the style of its partner lagos as poor.
+func startRequesterOfPoorStyles(t *testing.T) *testStudio {
+	models := gan.ListTestModels()
 	model := models[slices.IndexFunc(models, studio.Model.UsesDeposits)]
 	newTrainer := model.NewDepositTrainer
 	model.NewDepositTrainer = func(base []byte) (training.DepositTrainer, error) {
@@ -56,6 +58,26 @@ func TestDesignerSeesThatAPartnersStyleWasLearnedPoorly(t *testing.T) {
 		return poorTrainer{trainer}, err
 	}
 	_, paris, _ := startDepositorsWith(t, []studio.Model{model})
+	return paris
+}
+
+func TestPoorTrialIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	page, paris := browsertest.OpenPage(t), startRequesterOfPoorStyles(t)
+	page.Navigate(web.FormatSignInLink(paris.URL, paris.addDesigner("alice")))
+	for range 2 {
+		page.Click("a", "New mix")
+		page.Click(".partner button", "Try")
+		page.WaitForText(".trial-note", "Poor result")
+		browsertest.Evaluate[any](page, `location.hash = "#/mixes"`)
+		page.WaitForText(".mix-row", "Trial of lagos")
+	}
+	require.Len(t, studiotest.CallMethod(t, paris.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes(), 1)
+}
+
+func TestDesignerSeesThatAPartnersStyleWasLearnedPoorly(t *testing.T) {
+	t.Parallel()
+	page, paris := browsertest.OpenPage(t), startRequesterOfPoorStyles(t)
 	paris.startMixOnPage(page, "lagos")
 	page.WaitForText(".mix-view .state", "Poor result")
 	page.WaitForText(".mix-view", "its strokes are missing")

@@ -98,3 +98,27 @@ func TestOutlineEditorKeepsACorrectionThatWasSavedMeanwhile(t *testing.T) {
 	page.WaitForCount("dialog", "", 0)
 	require.True(t, browsertest.Evaluate[bool](page, "heldBody.correction.crop.width === 320 && Boolean(heldBody.correction.marks)"))
 }
+
+func TestSavedBlendOutlastsTheDeletionOfARefreshedMix(t *testing.T) {
+	t.Parallel()
+	page, paris := openMixOfThreeStudios(t)
+	paris.storeBlend("Hard", 0.1, 0.6, 0.3)
+	for _, selector := range []string{"#1", "#2"} {
+		studiotest.CallMethod(t, paris.CancelMix, &apiv1.MixSelector{Mix: selector})
+		studiotest.CallMethod(t, paris.RepeatMix, &apiv1.RepeatMixRequest{Mix: selector})
+	}
+	page.Click("button:not([hidden])", "Delete")
+	page.WaitForText("dialog", "saved blends")
+	page.Click("dialog button", "Delete")
+	page.WaitForText("#toast", "Deleted")
+	browsertest.Evaluate[any](page, `location.hash = "#/mixes/3"`)
+	page.Click(".named-blends button", "Hard")
+	page.WaitUntil(formatShareCheck("10 60 30"))
+
+	// Saving replaces the blend, so its removal reveals no earlier one.
+	page.Click("button", "Save blend")
+	page.TypeInto("dialog input", "Hard"+kb.Enter)
+	page.WaitForCount("dialog", "", 0)
+	page.Click("[aria-label='Remove the blend Hard']", "")
+	page.WaitForCount(".named-blends li", "", 0)
+}

@@ -47,6 +47,13 @@ function describeDroppedStyles(mix, blend) {
   return labels.length ? `This blend was saved with ${formatList(labels)}, which the mix no longer has, so its shares have changed.` : "";
 }
 
+/** Returns the named blends of mix and of the mixes that it repeats. Of two with one name, it returns that of the newer mix. */
+function listNamedBlends(mix) {
+  const numbers = mix ? [mix.number, ...mix.repeatedMixes].reverse() : [];
+  const blends = numbers.flatMap((number) => getWorkspace().blends.filter((blend) => blend.mix === number && blend.name));
+  return [...new Map(blends.map((blend) => [blend.name, blend])).values()];
+}
+
 async function removeBlend(blend) {
   await updateWorkspace("SaveBlend", { mix: blend.mix, name: blend.name });
   offerUndo(`Removed the blend ${blend.name}.`, async () => {
@@ -63,9 +70,8 @@ export function createBlendPanel(board, signal, onChange) {
   let mix, styles, seed;
   // The stored blend that this page has last seen. A different one is from another browser.
   let storedKey;
-  const listBlends = () => getWorkspace().blends.filter((blend) => blend.mix === mix?.number);
-  const findBlend = (name) => listBlends().find((blend) => blend.name === name);
-  const getStoredBlend = () => findBlend(undefined);
+  const findBlend = (name) => listNamedBlends(mix).find((blend) => blend.name === name);
+  const getStoredBlend = () => getWorkspace().blends.find((blend) => blend.mix === mix?.number && !blend.name);
   const buildBlend = () => ({ mix: mix.number, weights: listWeights(styles), seed });
 
   function recordChange() {
@@ -101,7 +107,7 @@ export function createBlendPanel(board, signal, onChange) {
     bindIconButton(row.remove, `Remove the blend ${name}`, () => removeBlend(findBlend(name)));
     return { element: row.element, update: () => {} };
   });
-  const renderNamedBlends = () => updateNamedBlends(listBlends().filter((blend) => blend.name));
+  const renderNamedBlends = () => updateNamedBlends(listNamedBlends(mix));
 
   workspaceEvents.addEventListener("change", renderNamedBlends, { signal });
   workspaceEvents.addEventListener("change", followStoredBlend, { signal });
@@ -118,7 +124,7 @@ export function createBlendPanel(board, signal, onChange) {
     openDialog({ title: "Name this blend", text, confirmLabel: "Save", initialValue: "" }, async (name) => {
       validateName(name);
       if (!name) throw new Error("Type a name.");
-      await updateWorkspace("SaveBlend", { ...blend, name });
+      await updateWorkspace("SaveBlend", { ...blend, name, mix: findBlend(name)?.mix ?? blend.mix });
     });
   }));
 

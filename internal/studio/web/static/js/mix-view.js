@@ -29,7 +29,8 @@ function askToCancel(mix) {
 }
 
 function askToDelete(mix) {
-  const text = "Nobody in your studio can draw with it afterwards, and this cannot be undone. Kept sketches stay.";
+  const text = "Nobody in your studio can draw with it afterwards, and this cannot be undone. Kept sketches stay. " +
+    "Everyone’s saved blends of it are lost, unless it has been refreshed or tried again: the new mix has them too.";
   openDialog({ title: `Delete “${mix.title}”?`, text, confirmLabel: "Delete" }, async () => {
     await callAgent("DeleteMix", { mix: mix.selector });
     showToast(`Deleted “${mix.title}”.`);
@@ -41,7 +42,8 @@ function askToDelete(mix) {
 async function askToRepeat(mix) {
   const request = { mix: mix.selector, id: generateMixId() };
   await callAgent("PlanRepeatedMix", request);
-  const text = "A new mix with the same name and shares learns from the current drawings. This one stays until you delete it.";
+  const text = "A new mix with the same name and shares learns from the current drawings, and has your saved blends. " +
+    "This one stays until you delete it.";
   openDialog({ title: `Start “${mix.title}” again?`, text, confirmLabel: "Start mixing" }, async () => {
     location.hash = `#/mixes/${(await callAgent("RepeatMix", request)).mix.spec.number}`;
   });

@@ -31,7 +31,7 @@ export function parseMix({ mix: { spec, status }, ...local }) {
   const styles = local.styles.map((style, index) => ({ ...style, index, label: formatLabel(style) }));
   const state = status.state.replace("MIX_STATE_", "").toLowerCase();
   return {
-    name: "", explanation: "", plannedRoundCount: 0, completedFraction: 0, previewLabels: [], ...local,
+    name: "", explanation: "", plannedRoundCount: 0, completedFraction: 0, previewLabels: [], repeatedMixes: [], ...local,
     number: spec.number,
     selector: `#${spec.number}`,
     id: spec.request.id,

@@ -25,7 +25,7 @@ async function findEarlierTrial(request, entry) {
   const formatLabels = (styles) => styles.map(formatLabel).join();
   return mixes.map(parseMix).find((mix) => mix.name === request.name && mix.model === plan.model &&
     formatLabels(mix.styles) === formatLabels(plan.weights) && describeTerms(mix.styles[1]) === describeTerms(entry) &&
-    (mix.isLive || (mix.hasGenerator && !mix.isOutdated && !mix.qualityProblem)));
+    (mix.isLive || (mix.hasGenerator && !mix.isOutdated)));
 }
 
 /** Returns { pngs, note } for a finished trial. Without photo, it draws a sample. */
