@@ -27,19 +27,35 @@ func (g *Generator) selectProportions(weights map[string]float64, format *apiv1.
 	return proportion.Parameters{}, nil
 }
 
-// selectGarment returns the outline, or else the dark shapes, so that a faint speck on the backdrop changes no garment's size.
+// selectGarment returns the outline if that spans the garment, and otherwise the dark shapes, so that a speck on the backdrop changes no
+// garment's size. The border of a fill, or of a wide pen, is not in the outline.
 func selectGarment(curves curve.Drawing) curve.Drawing {
-	const minInkShare = 0.4
-	if index := slices.IndexFunc(curves, func(layer curve.Layer) bool { return layer.Name == vectorizer.OutlineLayer }); index >= 0 {
-		return curves[index:][:1]
-	}
-	var shapes []curve.Shape
+	const minInkShare, minOutlineShare, maxSpeckShare = 0.4, 0.9, 0.125
+	var shapes, outline []curve.Shape
 	for _, layer := range curves {
-		shapes = append(shapes, layer.Shapes...)
+		if shapes = append(shapes, layer.Shapes...); layer.Name == vectorizer.OutlineLayer {
+			outline = layer.Shapes
+		}
 	}
 	darkest := slices.MaxFunc(shapes, func(a, b curve.Shape) int { return cmp.Compare(a.Ink, b.Ink) })
 	isFaint := func(shape curve.Shape) bool { return float64(shape.Ink) < minInkShare*float64(darkest.Ink) }
-	return curve.Drawing{{Shapes: slices.DeleteFunc(shapes, isFaint)}}
+	if shapes = slices.DeleteFunc(shapes, isFaint); len(outline) == 0 {
+		return curve.Drawing{{Shapes: shapes}}
+	}
+	outlineSize := measureSize(outline...)
+	shapes = append(slices.DeleteFunc(shapes, func(shape curve.Shape) bool {
+		size := measureSize(shape)
+		return max(size.X, size.Y) < maxSpeckShare*max(outlineSize.X, outlineSize.Y)
+	}), outline...)
+	if size := measureSize(shapes...); outlineSize.X >= minOutlineShare*size.X && outlineSize.Y >= minOutlineShare*size.Y {
+		shapes = outline
+	}
+	return curve.Drawing{{Shapes: shapes}}
+}
+
+func measureSize(shapes ...curve.Shape) curve.Point {
+	low, high := curve.Drawing{{Shapes: shapes}}.ComputeBounds()
+	return high.Subtract(low)
 }
 
 // applyProportions warps curves in the model's pixels, and keeps the outline's width. It shrinks a garment that would leave the frame.

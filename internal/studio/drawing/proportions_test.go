@@ -66,3 +66,21 @@ func TestFaintSpeckBesideAGarmentWithoutAnOutlineKeepsItsSize(t *testing.T) {
 	require.InDelta(t, 1.4*(high.X-low.X), warpedHigh.X-warpedLow.X, 0.5)
 	require.InDelta(t, high.Y-low.Y, warpedHigh.Y-warpedLow.Y, 0.5)
 }
+
+// The border of a dark skirt is traced as a fill, so the outline has only the bodice.
+func TestProportionsApplyToTheWholeGarmentIfTheOutlineCoversAPart(t *testing.T) {
+	t.Parallel()
+	output := selectFrame(&decoding.Photo{Width: 1, Height: 1}, formatModelSize, nil)
+	vectorizeArea := func(area, hole image.Rectangle) curve.Drawing {
+		return vectorizer.Vectorize(plane.EncodeBytes(plane.Generate(formatModelSize, formatModelSize, func(x, y int) float32 {
+			return plane.ConvertBool(image.Pt(x, y).In(area) && !image.Pt(x, y).In(hole))
+		})), formatModelSize, 0)
+	}
+	bodice := image.Rect(52, 15, 76, 45)
+	outline := vectorizeArea(bodice, bodice.Inset(2))
+	require.Equal(t, vectorizer.OutlineLayer, outline[0].Name)
+	fill := curve.Layer{Name: vectorizer.FillLayer, Shapes: vectorizeArea(image.Rect(15, 45, 113, 115), image.Rectangle{})[0].Shapes}
+	low, high := output.applyProportions(append(outline, fill), proportion.Parameters{math.Log(1.45)}).ComputeBounds()
+	require.GreaterOrEqual(t, low.X, 0.0)
+	require.LessOrEqual(t, high.X, float64(formatModelSize))
+}
