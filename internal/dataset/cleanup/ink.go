@@ -26,7 +26,7 @@ var planePool slicepool.Pool[float64]
 // ConvertToSketch returns size×size values of ink: the fraction of the paper's luminance that is absorbed. Transparency,
 // padding and whatever surrounds the sheet are paper. reduced.size must be a multiple of size.
 func ConvertToSketch(reduced *decoding.ReducedImage, size int) ([]uint8, error) {
-	sheet := findSheet(reduced)
+	sheet := removeDarkFrame(reduced, findSheet(reduced))
 	equalizeIllumination(reduced, sheet)
 	paper, err := measurePaper(reduced, sheet)
 	if err != nil {

@@ -19,6 +19,8 @@ const (
 	edgeLineCount = 4
 	// maxDustFraction is the part of a line of cells that may differ from the rest of it.
 	maxDustFraction = 0.05
+	// maxFrameFraction is the width of the widest dark frame, as a part of the sheet's longer side.
+	maxFrameFraction = 1.0 / 32
 )
 
 // findSheet returns the cells that show the sheet of paper, without strips of scanner lid or margins around it. It returns the
@@ -44,6 +46,20 @@ func findSheet(reduced *decoding.ReducedImage) image.Rectangle {
 	}
 	if sheet == bounds || !isSheet(reduced, sheet, bounds) {
 		return bounds
+	}
+	return sheet
+}
+
+// removeDarkFrame returns the cells inside a thin dark frame, whose border would pass for dark paper. Without one, it returns sheet.
+func removeDarkFrame(reduced *decoding.ReducedImage, sheet image.Rectangle) image.Rectangle {
+	maxWidth := int(math.Ceil(maxFrameFraction * float64(max(sheet.Dx(), sheet.Dy()))))
+	for width := 0; width <= maxWidth && !sheet.Inset(width+1).Empty(); width++ {
+		if decoding.ComputeMedian(reduced.ListBorder(sheet.Inset(width), decoding.LuminancePlane, decoding.White)) < maxInvertedBorderLuminance {
+			continue
+		} else if width > 0 {
+			return sheet.Inset(width + 1) // The first light line may hold part of the frame.
+		}
+		break
 	}
 	return sheet
 }

@@ -180,3 +180,24 @@ func readPhoto(content []byte, size, channelCount int) ([]uint8, error) {
 	}
 	return photo.Pixels, nil
 }
+
+func TestThinDarkFrameIsNotInk(t *testing.T) {
+	for _, side := range []int{32, 256, 700} {
+		for _, frameWidth := range []int{1, 1 + side/64} {
+			encodeSquare := func(frameWidth int, paper uint8) []byte {
+				return datasettest.EncodePNG(t, datasettest.DrawGray(side, side, func(x, y int) uint8 {
+					if distance := min(x, y, side-1-x, side-1-y); distance < frameWidth {
+						return 0
+					} else if distance >= side/4 && distance <= side/4+side/64 {
+						return 255 - paper
+					}
+					return paper
+				}))
+			}
+			size := min(side, 256)
+			require.Equal(t, requireSketch(t, encodeSquare(0, 255), size), requireSketch(t, encodeSquare(frameWidth, 255), size), side, frameWidth)
+			_, err := readSketch(t, encodeSquare(frameWidth, 0), size)
+			require.ErrorIs(t, err, ErrNotOnLightPaper)
+		}
+	}
+}

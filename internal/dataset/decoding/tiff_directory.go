@@ -32,7 +32,9 @@ const (
 	tagExtraSamples      = 338
 	tagSampleFormat      = 339
 	tagJPEGTables        = 347
+	tagLumaCoefficients  = 529
 	tagChromaSubsampling = 530
+	tagReferenceRange    = 532
 )
 
 // tiffDirectory is the first image file directory of a TIFF structure.
@@ -116,4 +118,23 @@ func (d *tiffDirectory) getValue(tag uint16, defaultValue int) int {
 		return int(min(values[0], 1<<30))
 	}
 	return defaultValue
+}
+
+// getRationals returns the values of a rational tag, or defaults unless it has as many and no denominator of 0.
+func (d *tiffDirectory) getRationals(tag uint16, defaults []float64) []float64 {
+	const rationalType, rationalBytes = 5, 8
+	entry := d.entries[tag]
+	if entry == nil || d.order.Uint16(entry[2:]) != rationalType || d.decodeInteger(entry[4:][:d.fieldBytes]) != int64(len(defaults)) {
+		return defaults
+	}
+	var values []float64
+	for encoded := range slices.Chunk(ReadBytes(d.file, d.decodeInteger(entry[4+d.fieldBytes:]), len(defaults)*rationalBytes), rationalBytes) {
+		if denominator := d.order.Uint32(encoded[4:]); denominator != 0 {
+			values = append(values, float64(d.order.Uint32(encoded))/float64(denominator))
+		}
+	}
+	if len(values) < len(defaults) {
+		return defaults
+	}
+	return values
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"image"
-	"image/color"
 	"math"
 	"slices"
 
@@ -37,6 +36,8 @@ type tiffPixelFormat struct {
 	colorMap      []int64 // all red values, then green, then blue
 	// unitSize is the width and height of the pixels that share their chroma. It is zero without subsampling, and in a JPEG stream.
 	unitSize image.Point
+	// ycbcr is nil unless the samples are YCbCr in another encoding than JPEG's.
+	ycbcr *ycbcrEncoding
 }
 
 func readTIFFPixelFormat(directory *tiffDirectory) (*tiffPixelFormat, error) {
@@ -80,6 +81,9 @@ func readTIFFPixelFormat(directory *tiffDirectory) (*tiffPixelFormat, error) {
 	}
 	if f.sampleCount > f.colorCount {
 		f.alphaKind = directory.getValue(tagExtraSamples, unassociatedAlpha)
+	}
+	if f.photometric == photometricYCbCr {
+		f.ycbcr = readYCbCrEncoding(directory)
 	}
 	if f.photometric == photometricPalette {
 		expectedCount := 3 << f.bitsPerSample
@@ -132,10 +136,7 @@ func (f *tiffPixelFormat) convertRow(samples []uint16, row pixelRow) {
 				// Writers scale an 8-bit palette by 256 or by 257.
 				value = uint32(uint8(f.colorMap[int(pixel[0])+channel*len(f.colorMap)/dataset.ColorChannelCount]>>8)) * 0x101
 			case photometricYCbCr:
-				red, green, blue, _ := color.YCbCr{
-					Y: uint8(getSample(0) >> 8), Cb: uint8(getSample(1) >> 8), Cr: uint8(getSample(2) >> 8),
-				}.RGBA()
-				value = [...]uint32{red, green, blue}[channel]
+				value = f.ycbcr.convertToRGB(uint8(getSample(0)>>8), uint8(getSample(1)>>8), uint8(getSample(2)>>8))[channel]
 			case photometricCMYK:
 				value = (base - min(base, value)) * (base - min(base, getSample(3))) / max(1, base)
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"image"
+	"image/color"
 	"image/jpeg"
 	"os"
 	"slices"
@@ -136,4 +137,34 @@ func TestSizeFromTheHeaderIsThatOfTheDecodedImage(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, image.Pt(photo.Width, photo.Height), size, name)
 	}
+}
+
+// addTIFFRationals appends a tag to a result of encodeSubsampledTIFF. Its values are in units of 1/10,000.
+func addTIFFRationals(original []byte, tag uint16, values ...uint32) []byte {
+	const rationalType, entryBytes = 5, 12
+	order, file := binary.LittleEndian, slices.Clone(original[:len(original)-4])
+	file[order.Uint32(file[4:])]++
+	file = order.AppendUint32(order.AppendUint16(order.AppendUint16(file, tag), rationalType), uint32(len(values)))
+	file = order.AppendUint32(order.AppendUint32(file, uint32(len(original)+entryBytes)), 0)
+	for _, value := range values {
+		file = order.AppendUint32(order.AppendUint32(file, value), 10000)
+	}
+	return file
+}
+
+func TestTIFFFollowsItsYCbCrRangeAndCoefficients(t *testing.T) {
+	requireColor := func(stored [3]uint8, expected color.RGBA, tag uint16, values ...uint32) {
+		picture, reference := drawChromaBlocks(image.YCbCrSubsampleRatio444), image.NewRGBA(image.Rect(0, 0, 21, 13))
+		for index := range picture.Y {
+			picture.Y[index], picture.Cb[index], picture.Cr[index] = stored[0], stored[1], stored[2]
+			reference.SetRGBA(index%21, index/21, expected)
+		}
+		requireSimilarPhoto(t, datasettest.EncodePNG(t, reference), addTIFFRationals(encodeSubsampledTIFF(picture, image.Pt(1, 1)), tag, values...))
+	}
+	const tagCoefficients, tagRange = 529, 532
+	red, videoRange := color.RGBA{255, 0, 0, 255}, []uint32{16e4, 235e4, 128e4, 240e4, 128e4, 240e4}
+	requireColor([3]uint8{235, 128, 128}, color.RGBA{255, 255, 255, 255}, tagRange, videoRange...)
+	requireColor([3]uint8{81, 90, 240}, red, tagRange, videoRange...)
+	requireColor([3]uint8{54, 99, 255}, red, tagCoefficients, 2126, 7152, 722)
+	requireColor([3]uint8{76, 85, 255}, red, tagRange, 0, 0, 0, 0, 0, 0)
 }

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/decoding"
 	"github.com/sketchmix/sketchmix/internal/dataset/pairfiles"
 )
 
@@ -102,12 +103,18 @@ func (r *pairReader) findPageOrder(request PageRequest, current *revision) *page
 
 func (r *revision) buildPageOrder(ctx context.Context, options pairfiles.LoadOptions) (*pageOrder, error) {
 	order, distinctSketches := &pageOrder{revision: r.number, size: options.Size}, map[[sha256.Size]byte]bool{}
+	isListed := map[[2]decoding.PixelDigest]bool{}
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.entriesByID)), orderBatchPairCount) {
 		pairs, entries, err := r.readPairsByID(ctx, ids, options)
 		if err != nil {
 			return nil, err
 		}
 		for index, entry := range entries {
+			// A copy in another lossless format has its own ID. A retained or rendered pair has no digests.
+			if digests := entry.PixelDigests; isListed[digests] && digests != ([2]decoding.PixelDigest{}) {
+				continue
+			}
+			isListed[entry.PixelDigests] = true
 			order.ids, distinctSketches[sha256.Sum256(pairs.GetSketch(index))] = append(order.ids, entry.ID), true
 		}
 	}

@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"bytes"
 	"context"
 	"image"
 	"image/color"
@@ -109,5 +110,22 @@ func TestReaderOfAnAbsentStyleFailsWithoutWaiting(t *testing.T) {
 		f.advanceToNextScan()
 		_, err = f.ReadPage(t.Context(), request)
 		require.NoError(t, err)
+	})
+}
+
+func TestReaderReceivesAConvertedCopyOnce(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for _, side := range []string{"photos", "sketches"} {
+			content, err := os.ReadFile(filepath.Join(f.directory, side, "000003.png"))
+			require.NoError(t, err)
+			decoded, err := png.Decode(bytes.NewReader(content))
+			require.NoError(t, err)
+			var converted bytes.Buffer
+			require.NoError(t, (&png.Encoder{CompressionLevel: png.NoCompression}).Encode(&converted, decoded))
+			require.NoError(t, os.WriteFile(filepath.Join(f.directory, side, "copy.png"), converted.Bytes(), 0o600))
+		}
+		f.restartLibrary()
+		require.Equal(t, pairCount, f.readPage(0).TotalCount)
 	})
 }
