@@ -608,10 +608,8 @@ type StudioPolicy struct {
 	AllowsOfflineUse *bool `protobuf:"varint,40,opt,name=allows_offline_use,json=allowsOfflineUse,proto3,oneof" json:"allows_offline_use,omitempty"`
 	// Only in an update: the same for single styles, by name.
 	StyleOfflineUse map[string]bool `protobuf:"bytes,41,rep,name=style_offline_use,json=styleOfflineUse,proto3" json:"style_offline_use,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Only in a response: the styles whose offline use differs from allows_offline_use.
-	OfflineUseExceptions map[string]bool `protobuf:"bytes,42,rep,name=offline_use_exceptions,json=offlineUseExceptions,proto3" json:"offline_use_exceptions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StudioPolicy) Reset() {
@@ -682,13 +680,6 @@ func (x *StudioPolicy) GetAllowsOfflineUse() bool {
 func (x *StudioPolicy) GetStyleOfflineUse() map[string]bool {
 	if x != nil {
 		return x.StyleOfflineUse
-	}
-	return nil
-}
-
-func (x *StudioPolicy) GetOfflineUseExceptions() map[string]bool {
-	if x != nil {
-		return x.OfflineUseExceptions
 	}
 	return nil
 }
@@ -1030,7 +1021,7 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x11SplitStyleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vgroup_names\x18\x02 \x03(\tR\n" +
-	"groupNames\"\xae\x06\n" +
+	"groupNames\"\xf9\x04\n" +
 	"\fStudioPolicy\x12?\n" +
 	"\x19forbids_unshared_requests\x18\x01 \x01(\bH\x00R\x17forbidsUnsharedRequests\x88\x01\x01\x12%\n" +
 	"\vdescription\x18\x02 \x01(\tH\x01R\vdescription\x88\x01\x01\x12`\n" +
@@ -1038,15 +1029,11 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x0fholds_additions\x18\n" +
 	" \x01(\bH\x02R\x0eholdsAdditions\x88\x01\x01\x121\n" +
 	"\x12allows_offline_use\x18( \x01(\bH\x03R\x10allowsOfflineUse\x88\x01\x01\x12[\n" +
-	"\x11style_offline_use\x18) \x03(\v2/.sketchmix.v1.StudioPolicy.StyleOfflineUseEntryR\x0fstyleOfflineUse\x12j\n" +
-	"\x16offline_use_exceptions\x18* \x03(\v24.sketchmix.v1.StudioPolicy.OfflineUseExceptionsEntryR\x14offlineUseExceptions\x1aD\n" +
+	"\x11style_offline_use\x18) \x03(\v2/.sketchmix.v1.StudioPolicy.StyleOfflineUseEntryR\x0fstyleOfflineUse\x1aD\n" +
 	"\x16StyleDescriptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
 	"\x14StyleOfflineUseEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\x1aG\n" +
-	"\x19OfflineUseExceptionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B\x1c\n" +
 	"\x1a_forbids_unshared_requestsB\x0e\n" +
@@ -1092,7 +1079,7 @@ func file_api_v1_agent_studio_proto_rawDescGZIP() []byte {
 	return file_api_v1_agent_studio_proto_rawDescData
 }
 
-var file_api_v1_agent_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_api_v1_agent_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_v1_agent_studio_proto_goTypes = []any{
 	(*LocalStyle)(nil),          // 0: sketchmix.v1.LocalStyle
 	(*FileProblem)(nil),         // 1: sketchmix.v1.FileProblem
@@ -1110,25 +1097,23 @@ var file_api_v1_agent_studio_proto_goTypes = []any{
 	(*ListEventsResponse)(nil),  // 13: sketchmix.v1.ListEventsResponse
 	nil,                         // 14: sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
 	nil,                         // 15: sketchmix.v1.StudioPolicy.StyleOfflineUseEntry
-	nil,                         // 16: sketchmix.v1.StudioPolicy.OfflineUseExceptionsEntry
-	(*Sharing)(nil),             // 17: sketchmix.v1.Sharing
-	(OfflineUse)(0),             // 18: sketchmix.v1.OfflineUse
+	(*Sharing)(nil),             // 16: sketchmix.v1.Sharing
+	(OfflineUse)(0),             // 17: sketchmix.v1.OfflineUse
 }
 var file_api_v1_agent_studio_proto_depIdxs = []int32{
-	17, // 0: sketchmix.v1.LocalStyle.sharing:type_name -> sketchmix.v1.Sharing
+	16, // 0: sketchmix.v1.LocalStyle.sharing:type_name -> sketchmix.v1.Sharing
 	1,  // 1: sketchmix.v1.LocalStyle.file_problems:type_name -> sketchmix.v1.FileProblem
 	2,  // 2: sketchmix.v1.LocalStyle.groups:type_name -> sketchmix.v1.StyleGroup
-	18, // 3: sketchmix.v1.LocalStyle.offline_use:type_name -> sketchmix.v1.OfflineUse
+	17, // 3: sketchmix.v1.LocalStyle.offline_use:type_name -> sketchmix.v1.OfflineUse
 	0,  // 4: sketchmix.v1.ListStylesResponse.styles:type_name -> sketchmix.v1.LocalStyle
 	14, // 5: sketchmix.v1.StudioPolicy.style_descriptions:type_name -> sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
 	15, // 6: sketchmix.v1.StudioPolicy.style_offline_use:type_name -> sketchmix.v1.StudioPolicy.StyleOfflineUseEntry
-	16, // 7: sketchmix.v1.StudioPolicy.offline_use_exceptions:type_name -> sketchmix.v1.StudioPolicy.OfflineUseExceptionsEntry
-	11, // 8: sketchmix.v1.ListEventsResponse.events:type_name -> sketchmix.v1.StudioEvent
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 7: sketchmix.v1.ListEventsResponse.events:type_name -> sketchmix.v1.StudioEvent
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_studio_proto_init() }
@@ -1146,7 +1131,7 @@ func file_api_v1_agent_studio_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_agent_studio_proto_rawDesc), len(file_api_v1_agent_studio_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

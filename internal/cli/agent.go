@@ -26,6 +26,9 @@ import (
 // defaultAgentTimeout is far above the time in which a busy agent reports its status, and short enough to wait for.
 const defaultAgentTimeout = 15 * time.Second
 
+// maxWatchdogInterval bounds the time by which a call to an unresponsive agent outlasts --agent-timeout.
+const maxWatchdogInterval = time.Second
+
 // agentCall is one run of a command that calls the studio's agent.
 type agentCall struct {
 	ctx       context.Context
@@ -91,7 +94,7 @@ func runAgentCall(command *cobra.Command, arguments []string, run func(agentCall
 
 // waitUntilUnresponsive returns errAgentUnresponsive once a request for the status times out, or nil when call ends.
 func waitUntilUnresponsive(call agentCall, agentTimeout time.Duration, hasStandby func() bool) error {
-	for clock.Sleep(call.ctx, agentTimeout/2) == nil {
+	for clock.Sleep(call.ctx, min(agentTimeout/2, maxWatchdogInterval)) == nil {
 		timeout := agentTimeout
 		if hasStandby() {
 			timeout += agentclient.TakeoverTimeout

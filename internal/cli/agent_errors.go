@@ -64,6 +64,8 @@ func describeAgentError(err error) error {
 		message = errAgentUnresponsive.Error()
 	} else if isNetwork {
 		message = "the agent is not reachable; start it with `sketchmix studio run`: " + networkErr.Error()
+	} else if !connect.IsWireError(err) && strings.Contains(message, "invalid UTF-8") { // Protobuf exports no such error.
+		message = "an argument is not UTF-8; rename the file or directory, or write its path with ?, as `sketchmix studio style list` prints it"
 	} else if advice := adviceByCode[getAgentErrorCode(err)]; advice != "" {
 		message += "; " + advice
 	}

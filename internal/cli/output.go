@@ -49,10 +49,11 @@ func writeTable(output io.Writer, header string, rows [][]any) error {
 	return table.Flush()
 }
 
-// replaceControlCharacters keeps a user's text from acting as a terminal command.
+// replaceControlCharacters keeps a user's text from acting as a terminal command, and from reordering the rest of its line.
 func replaceControlCharacters(text string) string {
 	return strings.Map(func(character rune) rune {
-		if unicode.IsControl(character) {
+		isDirectionMark := character < '\u202a' // It acts like one invisible letter, and right-to-left text needs it.
+		if unicode.IsControl(character) || unicode.Is(unicode.Bidi_Control, character) && !isDirectionMark {
 			return unicode.ReplacementChar
 		}
 		return character

@@ -5,13 +5,16 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/common/clock"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 )
 
 var (
@@ -23,6 +26,8 @@ var (
 	errWideningWithoutAgent = fmt.Errorf("%w, and wider sharing needs one; any restriction is saved. Start it with `sketchmix studio run`",
 		agentclient.ErrNotRunning)
 )
+
+const confirmationPollInterval = 100 * time.Millisecond
 
 // homeFallbackAnnotation marks a command that stores its restriction in --home instead of waiting for an agent that is off.
 const homeFallbackAnnotation = "home_fallback"
@@ -78,9 +83,13 @@ func checkConfirmation(call agentCall, response connect.AnyResponse, err error) 
 		return err
 	}
 	isConfirmed := response.Header().Get(agentclient.ConfirmedHeader)
-	if isConfirmed == "" { // The agent is of an earlier release.
-		status, _ := call.getStatus()
-		isConfirmed = fmt.Sprint(!status.GetHasUnconfirmedRestriction())
+	// An agent of an earlier release answers without waiting for the coordinator.
+	for deadline := time.Now().Add(decisions.ConfirmationTimeout); isConfirmed == ""; {
+		if status, err := call.getStatus(); err == nil && !status.GetHasUnconfirmedRestriction() {
+			return nil
+		} else if err != nil || time.Now().After(deadline) || clock.Sleep(call.ctx, confirmationPollInterval) != nil {
+			break
+		}
 	}
 	if isConfirmed != "true" {
 		return errUnconfirmed

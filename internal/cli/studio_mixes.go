@@ -117,7 +117,10 @@ func newStudioUsesCommand() *cobra.Command {
 			"have been deleted. Without a PATH, the command covers all pairs.",
 		Example: "  sketchmix studio uses photos/client-a\n  sketchmix studio uses --style flats",
 	}, func(call agentCall) error {
-		request := &apiv1.ListUsesRequest{Paths: call.arguments, Style: getOptionalFlag(call.command, "style", &style)}
+		request := &apiv1.ListUsesRequest{Style: getOptionalFlag(call.command, "style", &style)}
+		for _, path := range call.arguments {
+			request.Paths = append(request.Paths, strings.ToValidUTF8(path, "?")) // The agent records such a path in this form.
+		}
 		response, err := call.agent.ListUses(call.ctx, connect.NewRequest(request))
 		return printResponse(call, response, err, func(output io.Writer, response *apiv1.ListUsesResponse) error {
 			for _, mix := range response.GetMixes() {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -57,7 +55,7 @@ func updatePolicy(call agentCall, change *apiv1.StudioPolicy) error {
 		return errOlderAgent
 	}
 	err = printResponse(call, response, err, func(output io.Writer, settings *apiv1.StudioPolicy) error {
-		fmt.Fprintln(output, describeOfflineUse(settings))
+		fmt.Fprintln(output, describeOfflineUse(call, settings))
 		if settings.GetHoldsAdditions() {
 			fmt.Fprintln(output, "New drawings of a shared style need `sketchmix studio style release`.")
 		}
@@ -70,13 +68,19 @@ func updatePolicy(call agentCall, change *apiv1.StudioPolicy) error {
 	return checkConfirmation(call, response, err)
 }
 
-func describeOfflineUse(settings *apiv1.StudioPolicy) string {
+func describeOfflineUse(call agentCall, settings *apiv1.StudioPolicy) string {
 	if settings.AllowsOfflineUse == nil {
 		return policy.OfflineUseQuestion
 	}
 	var styles []string
-	for _, style := range slices.Sorted(maps.Keys(settings.GetOfflineUseExceptions())) {
-		styles = append(styles, policy.DescribeStyle(style))
+	status, err := call.getStatus()
+	for _, style := range status.GetStyles() {
+		if (style.GetOfflineUse() == apiv1.OfflineUse_OFFLINE_USE_ALLOWED) != settings.GetAllowsOfflineUse() {
+			styles = append(styles, policy.DescribeStyle(style.GetName()))
+		}
+	}
+	if err != nil { // A stopped agent has no status.
+		styles = []string{"any style with its own setting"}
 	}
 	exceptions := ""
 	if len(styles) > 0 {

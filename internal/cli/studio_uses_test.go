@@ -28,3 +28,13 @@ func TestUsesNamesTheHoldersWhoseMixesAreLost(t *testing.T) {
 	home.startQuickAgent(dataDirectory)
 	require.Contains(t, home.requireWarnings("studio", "uses"), "A style of this studio is also held by lagos, osaka.")
 }
+
+func TestPathThatIsNotUTF8IsUsedOrRefusedWithItsCause(t *testing.T) {
+	t.Parallel()
+	home, dataDirectory := testHome{t, coordinatortest.StartCluster(t, 1).EnrollStudio("paris").Home}, t.TempDir()
+	require.NoError(t, dataset.WritePairs(dataDirectory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+8, 16)))
+	home.startQuickAgent(dataDirectory)
+	home.requireFailure("caf?.png", "studio", "uses", "photos/caf\xe9.png")
+	home.requireFailure("is not UTF-8", "studio", "style", "release", "photos/caf\xe9")
+	home.requireFailure("is not UTF-8", "studio", "style", "add", "flats", "caf\xe9")
+}

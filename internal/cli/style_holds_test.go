@@ -36,6 +36,7 @@ func TestOwnerControlsWhichPairsEnterASharedStyle(t *testing.T) {
 		require.NoError(t, os.Link(filepath.Join(data, side, "000000.png"), filepath.Join(annaPath, side, "copy.png")))
 	}
 	waitForList(`(?s)\nanna +2 .*styles/anna/photos/copy.png: 1 pair is from style \(default\) and held back from style anna`)
+	owner.requireFailure("further pairs are held back", "mix", "create", "--with", "a/anna")
 	owner.requireFailure("is held back", "studio", "style", "release", "photos")
 	owner.requireSuccess("studio", "style", "release", "styles/anna/photos/copy.png")
 	waitForList(`\nanna +3 +- +all `)

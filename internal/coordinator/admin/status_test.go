@@ -44,3 +44,14 @@ func TestStatusDistinguishesABlockedMixFromASlowOne(t *testing.T) {
 	require.Equal(t, map[string]uint32{"queued": 1, "running": 2, "waiting": 2, "complete": 4,
 		"partial": 0, "failed": 0, "cancelled": 0}, status.MixCounts)
 }
+
+func TestPartnerThatCannotSendItsKeyToARevokedRequesterBlocksNothing(t *testing.T) {
+	status := SummarizeOverview(&apiv1.Overview{
+		Studios: []*apiv1.Studio{{Id: "a", Sharing: &apiv1.Sharing{}}, {Id: "007", KeyFingerprint: []byte{2}, IsOnline: true}},
+		LiveMixes: []*apiv1.Mix{newTestMix(1, &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_WAITING, Members: []*apiv1.MemberStatus{
+			{}, {IsAwaited: true, DepositNeed: apiv1.DepositNeed_DEPOSIT_NEED_KEY},
+		}})},
+	})
+	require.Equal(t, "cannot proceed without a (revoked)", status.LiveMixes[0].Cause)
+	require.Empty(t, status.Studios[0].BlockedMixes)
+}

@@ -107,6 +107,8 @@ func summarizeMix(mix *apiv1.Mix, studios map[string]*StudioReport) MixReport {
 	}
 	number := strconv.FormatUint(report.Number, 10)
 	var blocking, pending []string
+	// No partner can wrap a deposit's key for a requester without a key.
+	isRequesterRevoked := studios[request.GetCohort()[0].GetStudio()].State == "revoked" && status.GetState() == apiv1.MixState_MIX_STATE_WAITING
 	for i, member := range status.GetMembers() {
 		studio := studios[request.GetCohort()[i].GetStudio()]
 		report.Cohort = append(report.Cohort, studio.ID)
@@ -114,7 +116,8 @@ func summarizeMix(mix *apiv1.Mix, studios map[string]*StudioReport) MixReport {
 			studio.LiveMixCount++
 		}
 		switch {
-		case member.GetIsAwaited():
+		case isRequesterRevoked && member.GetDepositNeed() == apiv1.DepositNeed_DEPOSIT_NEED_KEY:
+		case member.GetIsAwaited(), isRequesterRevoked && i == 0:
 			studio.BlockedMixes = append(studio.BlockedMixes, number)
 			blocking = append(blocking, fmt.Sprintf("%s (%s)", studio.ID, describeAbsence(member, studio)))
 		case member.GetRole() == apiv1.MemberRole_MEMBER_ROLE_EXPECTED, i == 0 && status.GetHasFinishedRounds():

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -30,6 +31,8 @@ const (
 	// pollInterval is short, because a timer does not count the time that a laptop sleeps.
 	pollInterval  = time.Second
 	retryInterval = 10 * time.Minute
+	// presenceInterval is the interval between checks that the latest backup's file exists.
+	presenceInterval = time.Minute
 	// admissionTimeout is how long an agent that starts or resumes waits to learn whether another agent acts for the studio.
 	admissionTimeout = time.Minute
 	// A gap of minSuspensionDuration between two polls may have ended the session. The agent notices that within resumeDelay.
@@ -75,6 +78,8 @@ type Scheduler struct {
 	dueTime atomic.Pointer[time.Time]
 	// isUnconfirmed is set while the latest call of ConfirmLease has failed.
 	isUnconfirmed atomic.Bool
+	// missingPath is the path of a latest backup that its directory lacked at the last check, or nil.
+	missingPath atomic.Pointer[string]
 }
 
 // readStatus returns the owner's schedule with its latest backup.
@@ -105,6 +110,10 @@ func (s *Scheduler) GetStatus() *apiv1.BackupStatus {
 		}
 		problems = append(problems, fmt.Sprintf("the latest scheduled backup is from %s; %s",
 			time.UnixMilli(status.GetLatestUnixMs()).Format(time.DateTime), cause))
+	}
+	if path := s.missingPath.Load(); path != nil && *path == status.GetLatestPath() {
+		problems = append(problems, "the latest scheduled backup has been deleted or moved; to write one now, run "+
+			"`sketchmix studio backup-schedule --keep NUMBER`")
 	}
 	if status.GetProblem() != "" {
 		problems = append(problems, status.GetProblem())
@@ -233,6 +242,7 @@ func (s *Scheduler) getSubdirectory(schedule *apiv1.BackupSchedule) string {
 func (s *Scheduler) Run(ctx context.Context) error {
 	var writers sync.WaitGroup
 	defer writers.Wait()
+	writers.Go(func() { s.watchLatestBackup(ctx) })
 	var failureTime time.Time // guarded by the mutex
 	var resumeTime time.Time
 	for startTime, pollTime := time.Now(), time.Now(); ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
@@ -266,6 +276,27 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		})
 	}
 	return nil
+}
+
+// watchLatestBackup maintains missingPath until ctx ends. It ignores a missing directory, because the disk may only be unmounted.
+func (s *Scheduler) watchLatestBackup(ctx context.Context) {
+	for clock.Sleep(ctx, presenceInterval) == nil {
+		status, _ := s.readStatus()
+		path := status.GetLatestPath()
+		if path == "" {
+			continue
+		}
+		_ = accessDirectory(ctx, func() error {
+			var missingPath *string
+			if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+				if _, err := os.Stat(filepath.Dir(path)); err == nil {
+					missingPath = &path
+				}
+			}
+			s.missingPath.Store(missingPath)
+			return nil
+		})
+	}
 }
 
 func (s *Scheduler) findDueBackup() (status *apiv1.BackupStatus, isDue bool) {

@@ -158,3 +158,16 @@ func TestAutomaticBackupSupersedesNoChangeOfTheSchedule(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusReportsThatTheLatestBackupIsDeleted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, directory := startScheduler(t), t.TempDir()
+		require.NoError(t, setSchedule(t.Context(), scheduler, directory))
+		require.NoError(t, os.Remove(scheduler.GetStatus().GetLatestPath()))
+		require.Empty(t, listBackupsAfter(t, 2*time.Minute, directory))
+		require.Contains(t, scheduler.GetStatus().GetProblem(), "deleted or moved")
+		require.Len(t, listBackupsAfter(t, time.Hour, directory), 1)
+		require.Empty(t, scheduler.GetStatus().GetProblem())
+	})
+}

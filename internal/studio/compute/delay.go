@@ -11,6 +11,9 @@ import (
 // ReasonDataUnusable is the Delay.Reason of a style that is absent, unreadable or too small.
 const ReasonDataUnusable = "its data set is not usable"
 
+// ReasonPreparing is the Delay.Reason of an import or a one-time training, which ends by itself.
+const ReasonPreparing = "it is preparing its data set"
+
 // Delay says why the studio cannot train a mix now. Its zero value means that it can.
 type Delay struct {
 	// Reason is a fixed phrase that names no file and no error, so it may be sent to the partners.
@@ -51,7 +54,7 @@ func (e *Engine) ExplainDelay(mix uint64, modelName, style string) Delay {
 
 // DescribePreparation returns the delay of a mix that waits for progress.
 func DescribePreparation(progress styles.Progress) Delay {
-	return Delay{Reason: "it is preparing its data set", Detail: "its " + progress.Describe()}
+	return Delay{Reason: ReasonPreparing, Detail: "its " + progress.Describe()}
 }
 
 // IsTrainerMissing reports whether modelName is an external model to which no trainer is attached.

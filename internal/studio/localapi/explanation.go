@@ -143,12 +143,14 @@ func explainDeadlines(mix *apiv1.Mix) (sentences string) {
 // explainResumption promises nothing for a member that may need its owner.
 func explainResumption(status *apiv1.MixStatus) string {
 	for _, member := range status.GetMembers() {
-		if member.GetIsAwaited() && (member.GetNeedsApproval() || member.GetPauseReason() != "" || member.GetIsStalled()) {
+		isPaused := member.GetPauseReason() != "" && member.GetPauseReason() != compute.ReasonPreparing
+		if member.GetIsAwaited() && (member.GetNeedsApproval() || isPaused || member.GetIsStalled()) {
 			return "It resumes once that changes, which may be up to the studio's owner."
 		}
 	}
 	if slices.ContainsFunc(status.GetMembers(), func(member *apiv1.MemberStatus) bool {
-		return member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED && !member.GetIsOffline()
+		return (member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED || member.GetPauseReason() == compute.ReasonPreparing) &&
+			!member.GetIsOffline()
 	}) {
 		return "It resumes by itself."
 	}

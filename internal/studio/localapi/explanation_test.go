@@ -17,6 +17,7 @@ func TestWaitingMixResumesByItselfOnlyIfNoOwnerIsNeeded(t *testing.T) {
 		})
 	}
 	require.Contains(t, explainWait(&apiv1.MemberStatus{IsOffline: true}), "by itself")
+	require.Contains(t, explainWait(&apiv1.MemberStatus{PauseReason: "it is preparing its data set"}), "It resumes by itself.")
 	for _, member := range []*apiv1.MemberStatus{{NeedsApproval: true}, {IsStalled: true}, {PauseReason: "its training fails"}} {
 		require.NotContains(t, explainWait(member), "by itself")
 	}

@@ -96,7 +96,7 @@ func (s *Server) getStudioPolicy() *apiv1.StudioPolicy {
 func describeSettings(current *policy.Policy) *apiv1.StudioPolicy {
 	return &apiv1.StudioPolicy{
 		ForbidsUnsharedRequests: new(current.Sharing.GetForbidsPrivateRequests()), HoldsAdditions: new(current.Membership.HoldsAdditions()),
-		AllowsOfflineUse: current.GetDefaultOfflineUse(), OfflineUseExceptions: current.ListOfflineUseExceptions(),
+		AllowsOfflineUse: current.GetDefaultOfflineUse(),
 	}
 }
 

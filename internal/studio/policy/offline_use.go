@@ -163,14 +163,3 @@ func (p *Policy) ListOnlineOnlyStyles() []string {
 		return p.GetOfflineUse(style) != apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN
 	})
 }
-
-// ListOfflineUseExceptions returns whether offline use is allowed, for each style in which that differs from GetDefaultOfflineUse.
-func (p *Policy) ListOfflineUseExceptions() map[string]bool {
-	exceptions, byDefault := map[string]bool{}, p.GetDefaultOfflineUse()
-	for _, style := range slices.AppendSeq(ListStyleNames(p.Sharing), maps.Keys(p.offlineUse.byStyle)) {
-		if record := p.offlineUse.findRecord(style); record != nil && (byDefault == nil || *byDefault == forbidsOfflineUse(record)) {
-			exceptions[style] = !forbidsOfflineUse(record)
-		}
-	}
-	return exceptions
-}

@@ -185,7 +185,11 @@ func (v *view) findDataProblem(target *style) string {
 	case target.revision.index.SidesProblem != "":
 		return target.revision.index.SidesProblem
 	}
-	return fmt.Sprint(checkSketchCount(target.revision.index.DistinctSketchCount))
+	problem := fmt.Sprint(checkSketchCount(target.revision.index.DistinctSketchCount))
+	if len(target.holds) > 0 {
+		problem += "; further pairs are held back until an owner runs `sketchmix studio style release`"
+	}
+	return problem
 }
 
 // ExplainDelay returns why WaitForBase would wait: a problem that needs the owner, or work in progress. Both are zero if it

@@ -14,7 +14,7 @@ import (
 func TestInvisibleNameGivesTheDefaultTitle(t *testing.T) {
 	t.Parallel()
 	page, paris := openMixOfThreeStudios(t)
-	for _, names := range [][2]string{{"Coats", "Coats"}, {"\u200b", "With lagos and seoul"}} {
+	for _, names := range [][2]string{{"Coats", "Coats"}, {"\u200b", "With lagos and seoul"}, {"Ha\u202ets", "Hats"}} {
 		studiotest.CallMethod(t, paris.RenameMix, &apiv1.RenameMixRequest{Mix: "#1", Name: names[0]})
 		page.WaitForText("h1", names[1])
 	}

@@ -1,9 +1,12 @@
 // DOM construction. Strings enter a page as text nodes, never as markup.
 
+/** Bidirectional embeddings, overrides and isolates in a user's text would reorder the sentence around it. */
+const removeBidiControls = (value) => (typeof value === "string" ? value.replace(/[\u202a-\u202e\u2066-\u2069]/g, "") : value);
+
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children);
+  element.append(...children.map(removeBidiControls));
   return element;
 }
 
@@ -16,7 +19,8 @@ export function cloneTemplate(id) {
 
 /** Leaves equal text untouched, so that a selection survives and a live region is not announced again. */
 export function setText(element, text) {
-  if (element.textContent !== text) element.textContent = text;
+  const shownText = removeBidiControls(text);
+  if (element.textContent !== shownText) element.textContent = shownText;
 }
 
 /** Sets the text of an element that is hidden while it has none. */

@@ -1,6 +1,6 @@
 // Dialogs, toasts, and the busy and error states of a control.
 
-import { cloneTemplate, createElement, setMessage } from "../modules/dom.js";
+import { cloneTemplate, createElement, setMessage, setText } from "../modules/dom.js";
 import { requestRefresh } from "./tasks.js";
 
 const TOAST_DURATION_MS = 7000;
@@ -10,7 +10,8 @@ let toastTimer;
 /** Replaces the previous text. The offers of offerUndo stay. */
 export function showToast(text) {
   const message = document.getElementById("toast-message");
-  message.textContent = text;
+  message.replaceChildren(); // A repeated text is announced again.
+  setText(message, text);
   clearTimeout(toastTimer);
   toastTimer = setTimeout(() => message.replaceChildren(), TOAST_DURATION_MS);
 }
@@ -68,8 +69,8 @@ export function handleChange(control, property, save) {
  */
 export function openDialog({ title, text, confirmLabel, initialValue }, action, showResult = () => {}) {
   const dialog = cloneTemplate("dialog");
-  dialog.title.textContent = title;
-  dialog.text.textContent = text;
+  setText(dialog.title, title);
+  setText(dialog.text, text);
   dialog.confirm.textContent = confirmLabel;
   dialog.input.hidden = initialValue === undefined;
   dialog.input.value = initialValue ?? "";

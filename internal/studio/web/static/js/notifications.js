@@ -1,6 +1,6 @@
 // The studio's events: a count of the unread ones, their list, and the system's notifications.
 
-import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
+import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { formatTime } from "../modules/format.js";
 import { callAgent } from "./api.js";
 import { requestRefresh } from "./tasks.js";
@@ -49,7 +49,7 @@ export function createEventsView(session, signal) {
   const view = cloneTemplate("events");
   const updateRows = createRowUpdater(view.rows, (event) => event, (event) => {
     const row = cloneTemplate("event");
-    row.message.textContent = event.message;
+    setText(row.message, event.message);
     row.time.textContent = formatTime(event.unixMs);
     if (event.mix) row.message.href = event.requester === session.status.studio ? `#/mixes/${event.mix}` : "#/sharing";
     return { element: row.element, update: () => {} };

@@ -67,7 +67,7 @@ export function createRecordsView(session, signal) {
       [formatStyleName(style), partner, mixCount, (sketchSharePpm / 1e6).toFixed(2), exportCount]));
     setMessage(view.creditMessage, credits.length
       ? "Each sketch counts with your style’s share in it, as that studio reports it. That includes the samples and " +
-        "previews that its page draws at each visit, so this is not a number of designs. Sketches from exported files are not counted."
+        "previews of its page, once per photo and blend, so this is not a number of designs. Sketches from exported files are not counted."
       : "No other studio has used your styles in this period.");
   }
 
