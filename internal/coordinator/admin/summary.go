@@ -107,16 +107,15 @@ func summarizeMix(mix *apiv1.Mix, studios map[string]*StudioReport) MixReport {
 	}
 	number := strconv.FormatUint(report.Number, 10)
 	var blocking, pending []string
-	// No partner can wrap a deposit's key for a requester without a key.
-	isRequesterRevoked := studios[request.GetCohort()[0].GetStudio()].State == "revoked" && status.GetState() == apiv1.MixState_MIX_STATE_WAITING
 	for i, member := range status.GetMembers() {
 		studio := studios[request.GetCohort()[i].GetStudio()]
 		report.Cohort = append(report.Cohort, studio.ID)
 		if member.IsActive() {
 			studio.LiveMixCount++
 		}
+		isRequesterRevoked := studios[report.Cohort[0]].State == "revoked" && status.GetState() == apiv1.MixState_MIX_STATE_WAITING
 		switch {
-		case isRequesterRevoked && member.GetDepositNeed() == apiv1.DepositNeed_DEPOSIT_NEED_KEY:
+		case isRequesterRevoked && i > 0 && member.GetDepositNeed() == apiv1.DepositNeed_DEPOSIT_NEED_KEY: // It has no key to wrap for.
 		case member.GetIsAwaited(), isRequesterRevoked && i == 0:
 			studio.BlockedMixes = append(studio.BlockedMixes, number)
 			blocking = append(blocking, fmt.Sprintf("%s (%s)", studio.ID, describeAbsence(member, studio)))
