@@ -6,5 +6,7 @@ Found by an independent tester (a model).
   and other drawings, the partner's earlier mix drew the withdrawn style again.
 - **Cause.** A style's generation counts the styles of its name in the home's log, so a home that lacks records repeats one.
 - **Fix.** In such a home, `studio style add` gives the style at least the Unix time in seconds as its generation.
-- **Left.** A definition or a directory that the owner creates without that command may be the same style as the lost one, so it keeps the counted generation.
-- **Test.** `TestStyleOfAHomeThatLacksRecordsRepeatsNoGeneration`.
+- **Later.** A second tester (a model) revived the style with a directory instead of that command. A scan may precede the home's first connection, so the first `studio share` of a style
+  now raises the published generation to that time, if the home lacks records and the coordinator does not share the name.
+- **Cost.** If the style is the one that the lost home had withdrawn, the partners' earlier mixes do not resume, and need a refresh.
+- **Tests.** `TestStyleOfAHomeThatLacksRecordsRepeatsNoGeneration`, `TestHomeThatLacksRecordsSharesNoStyleUnderAWithdrawnGeneration`.

@@ -228,7 +228,7 @@ func (p *Publisher) publishProfile(ctx context.Context, current *policy.Policy) 
 		return isPrivate
 	})
 	for _, style := range profile.GetStyles() {
-		style.Description, style.Generation = texts.Styles[style.GetStyle()], current.Membership.CountStyles(style.GetStyle())
+		style.Description, style.Generation = texts.Styles[style.GetStyle()], current.GetGeneration(style.GetStyle())
 	}
 	problem := fitProfile(profile)
 	if proto.Equal(profile, p.published) {

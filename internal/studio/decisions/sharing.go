@@ -123,6 +123,9 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 		stated := command.Resolve(current.Sharing) // The coordinator may have terms that the home had missed.
 		sharing := []*apiv1.StyleSharing{{Style: style, Sharing: stated}}
 		widening := &policypb.Record{Author: author, Sharing: sharing, Summary: describeSharing(style, stated)}
+		if current.MayRepeatGeneration(style) {
+			widening.MinGeneration = uint32(max(0, time.Now().Unix()))
+		}
 		if command.MayConfirm {
 			widening.Confirmation = current.BuildConfirmation(style, previous, stated)
 		}

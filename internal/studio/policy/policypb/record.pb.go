@@ -178,7 +178,9 @@ type Record struct {
 	// The membership.Scan.ComputeDigest of the scan that has caused the record, or from which the records of skipped_ids come.
 	ScanDigest []byte `protobuf:"bytes,52,opt,name=scan_digest,json=scanDigest,proto3" json:"scan_digest,omitempty"`
 	// Only in a local record: another home's automatic records, which this home does not need because it has made the same scan.
-	SkippedIds    []uint64 `protobuf:"fixed64,53,rep,packed,name=skipped_ids,json=skippedIds,proto3" json:"skipped_ids,omitempty"`
+	SkippedIds []uint64 `protobuf:"fixed64,53,rep,packed,name=skipped_ids,json=skippedIds,proto3" json:"skipped_ids,omitempty"`
+	// A lower bound of the StyleProfile.generation of each style in sharing.
+	MinGeneration uint32 `protobuf:"varint,60,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *Record) GetSkippedIds() []uint64 {
 		return x.SkippedIds
 	}
 	return nil
+}
+
+func (x *Record) GetMinGeneration() uint32 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
 }
 
 // Insertion orders automatic records that tell the coordinator nothing new. They apply as if they had been committed at a position of
@@ -933,7 +942,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xc2\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xe9\n" +
 	"\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
@@ -969,7 +978,8 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\vscan_digest\x184 \x01(\fR\n" +
 	"scanDigest\x12\x1f\n" +
 	"\vskipped_ids\x185 \x03(\x06R\n" +
-	"skippedIdsB\x1b\n" +
+	"skippedIds\x12%\n" +
+	"\x0emin_generation\x18< \x01(\rR\rminGenerationB\x1b\n" +
 	"\x19_forbids_private_requests\"u\n" +
 	"\tInsertion\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1d\n" +
