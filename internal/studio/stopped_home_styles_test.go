@@ -101,3 +101,14 @@ func TestVetoBesideAStandbyEndsTheDepositAtLevel4(t *testing.T) {
 	_, err = requester.agent.client.GetDeposit(requester.ctx, mix.GetMix().GetSpec().GetNumber(), 1)
 	require.NotNil(t, apiv1.FindRefusal(err))
 }
+
+func TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs(t *testing.T) {
+	s, requester, mix := stopWithClientPairs(t)
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(t, os.Rename(filepath.Join(s.directory, side, "client"), filepath.Join(s.directory, side, "moved")))
+	}
+	_, err := s.owner.openHomeService().DefineStyle(t.Context(), connect.NewRequest(&apiv1.DefineStyleRequest{Name: "client", Subdirectories: []string{"moved"}}))
+	require.NoError(t, err)
+	_, err = requester.downloadDeposit(mix)
+	require.NotNil(t, apiv1.FindRefusal(err))
+}

@@ -27,7 +27,8 @@ type StoppedHome struct {
 	Decisions        *decisions.Log
 }
 
-// DefineStyle is Library.DefineStyle without any hashing. It ends the deposits if a shared style loses a pair.
+// DefineStyle is Library.DefineStyle without any hashing. It ends all deposits, because a path does not show which pair
+// has been moved there, and only an agent can tell which styles have learned from it.
 func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths []string) error {
 	config, current := &Config{Records: h.Records, Decisions: h.Decisions}, h.Decisions.GetPolicy()
 	s := &scanner{state: &state{config: config}, directory: cmp.Or(decodeDirectoryHistory(h.Path).Directory, h.DefaultDirectory)}
@@ -75,13 +76,8 @@ func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths
 	}
 	scan := membership.Scan{Sharing: current.Sharing, OnlineOnlyStyles: current.ListOnlineOnlyStyles(), Time: time.Now(), Command: command}
 	decision := membership.DecideDefinition(current.Membership, scan, definitions, photoPaths)
-	// A style's deposit may have learned from a parent's pairs, which only an agent can tell.
-	var withdrawnStyles []string
-	if len(decision.LostContentIDs) > 0 || current.LacksRecords() {
-		withdrawnStyles = policy.ListStyleNames(current.Sharing)
-	}
 	return h.Decisions.Restrict(&policypb.Record{
 		Author: author, Summary: "added style " + name, Membership: decision.Restriction,
-		Sharing: policy.ListStyleSharing(nil, decision.WithdrawnStyles...), WithdrawnStyles: withdrawnStyles,
+		Sharing: policy.ListStyleSharing(nil, decision.WithdrawnStyles...), WithdrawnStyles: policy.ListStyleNames(current.GetStudioSharing()),
 	})
 }
