@@ -83,7 +83,7 @@ argues why no fix exists. **Open** means that no attempt is on record.
 | Guards | The memory of the standby's stream; tombstones of blends | **Open** | Each needs a token of the studio. |
 | Guards | A tiny faulty deposit clips an honest one | Limit | A member can send useless deltas. |
 | Guards | An export has no checksum | Fixed | damaged-export-draws |
-| Guards | Bidirectional controls; paths that are not UTF-8 | **Open** | |
+| Guards | Bidirectional controls; paths that are not UTF-8 | Fixed; **open** | The commands replace those controls since a90177ea. |
 | Deposits | A copied `state/` is not synced; seven errors block a mix | Fixed | copied-state-is-not-synced, generator-task-never-retried |
 | Deposits | A stale home or an undecoded edit keeps a superseded deposit; 16 replacements | Fixed | stale-home-keeps-deposit, undecoded-edit-keeps-deposit, seventeenth-withdrawal-drops-a-partner |
 | Deposits | A requester can download its committed version after a withdrawal | Fixed in part | version-after-withdrawal; withdrawn-average |
