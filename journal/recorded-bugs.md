@@ -63,13 +63,14 @@ argues why no fix exists. **Open** means that no attempt is on record.
 | R57 | No real editor, wearer or designer | Tried in part | Inkscape, in vectorizer.md. Illustrator, wearers and designers were not available. |
 | Operator | A restore renames a standby, loses mix counts or its removal; a promotion lowers the lease's counter | Fixed | restore-renames-standby, terms.md, rollback-loses-change-of-standby |
 | Operator | A revocation ends `--end-with-withdrawal` styles; only upgraded agents are witnesses; the original home's removal causes no `holder_revoked`; "88e3997 or earlier" below level 4 | **Open** | Not reproduced or judged. The second and the last end with the upgrade from 88e3997. |
-| Operator | A revoked requester's mix names its partners as blocking; sketches with a dark frame are skipped | **Open** | |
+| Operator | A revoked requester's mix names its partners as blocking; sketches with a dark frame are skipped | Fixed | small-leads-of-commands-and-files |
 | Clients | A worker stays with a fenced copy; an export counts twice; a cut-off agent confirms a correction or serves a revoked worker | Fixed in part | cut-off-agent-confirms-correction, cut-off-agent-serves-reads. The first two were not reproduced. |
 | Clients | A join keeps the cached homes; a list as `hook`; scrypt's work factor; idle syncs; timers in a suspension | Fixed | small-leads-of-the-agent |
 | Clients | A trainer gets an earlier term's `local_state` after two takeovers | Fixed | small-leads-of-the-agent |
 | Clients | `GetDeposit` does not resume; a round trip above 2.2 s holds no session; a slow link fails `studio pause` | Fixed | slow-links |
 | Clients | A head is not clipped | Stated | docs/formats.md. The requester's verdict judges it. |
-| Clients | `read_pairs()` has a converted copy twice; `standby list` needs a home; a call can take 1.5 times `--agent-timeout`; the Go example needs `internal/pki` | **Open** | |
+| Clients | `read_pairs()` has a converted copy twice; a call can take 1.5 times `--agent-timeout`; the Go example needs `internal/pki` | Fixed | small-leads-of-commands-and-files |
+| Clients | `standby list` needs a home | Stated | docs/standby.md. It works without an agent, and `studio status` shows the standby elsewhere. |
 | Standby | A token outlives its issuer or a suspension; copies on Windows; open files on Windows; witnesses | Fixed | standby-token-outlives-issuer, standby-on-other-systems.md, successor-is-no-witness |
 | Standby | `studio share` takes the store's lock; a merge leaves a key unused | Fixed | agent-refused-beside-a-command; `MergeKeyrings` |
 | Standby | A merge keeps one home's descriptions, and adds events that no hook gets; a truncated log repeats event numbers | Fixed | merge-loses-descriptions-and-events |
@@ -83,7 +84,7 @@ argues why no fix exists. **Open** means that no attempt is on record.
 | Guards | The memory of the standby's stream; tombstones of blends | **Open** | Each needs a token of the studio. |
 | Guards | A tiny faulty deposit clips an honest one | Limit | A member can send useless deltas. |
 | Guards | An export has no checksum | Fixed | damaged-export-draws |
-| Guards | Bidirectional controls; paths that are not UTF-8 | Fixed; **open** | The commands replace those controls since a90177ea. |
+| Guards | Bidirectional controls; paths that are not UTF-8 | Fixed | small-leads-of-commands-and-files; `style add` refuses such a path with its cause |
 | Deposits | A copied `state/` is not synced; seven errors block a mix | Fixed | copied-state-is-not-synced, generator-task-never-retried |
 | Deposits | A stale home or an undecoded edit keeps a superseded deposit; 16 replacements | Fixed | stale-home-keeps-deposit, undecoded-edit-keeps-deposit, seventeenth-withdrawal-drops-a-partner |
 | Deposits | A requester can download its committed version after a withdrawal | Fixed in part | version-after-withdrawal; withdrawn-average |
@@ -91,11 +92,13 @@ argues why no fix exists. **Open** means that no attempt is on record.
 | Sharing | A deleted link target; offline use does not widen | Fixed | failed-scan-keeps-deposit; `Consent.IsWiderThan` |
 | Sharing | Resemblance varies; `style release` during the first import | Attempted | style-membership.md, style-command-waits-for-hashing |
 | Sharing | Relaxed terms precede the end of a derived deposit | Fixed | looser-terms-free-derived-deposit |
-| Sharing | An import precedes a scan; a mix that holds block names no cause | **Open** | |
+| Sharing | An import precedes a scan | **Open** | |
+| Sharing | A mix that holds block names no cause | Fixed | small-leads-of-commands-and-files |
 | Files | An edit outside a file's middle; a stalled or unmounted backup disk; a copy's rotation | Fixed | edit-with-equal-middle, stalled-share-blocks-schedule, backups-below-unmounted-disk, restored-copy-rotates-backups |
 | Files | A UTF-16 line in a UTF-8 list | Fixed | style-list-in-windows-1252; the list is refused |
-| Files | The status names a deleted backup; planar YCbCr TIFF and monochrome AVIF differ | **Open** | |
+| Files | The status names a deleted backup; planar YCbCr TIFF and monochrome AVIF differ | Fixed | small-leads-of-commands-and-files; for AVIF, the reference was wrong |
 | Sketches | False `poor` marks; a split hatch; a halo; no `outdated` mark outside the active hours | Fixed | armpits-mark-fills-poor, hatch-phase-splits-a-hand, fill-halo, change-is-unreported-until-its-import |
-| Sketches | After a rename, the old name draws the older mix without a warning; the sample's size during an update | **Open** | |
+| Sketches | The sample's size during an update | **Open** | |
+| Sketches | After a rename, the old name draws the older mix | Fixed | small-leads-of-commands-and-files |
 | Limits | Local mix numbers; a refresh beside additions; long `Hello`s and withdrawals; 512 deposits | Fixed | mix-numbers-enter-local-range, refresh-of-deposits-takes-wrong-revision, withdrawal-beside-many-mixes, waiting-mixes-exhaust-deposits |
 | Limits | 200,000 pairs keep a core busy; 171 styles in three sizes | **Open** | |
