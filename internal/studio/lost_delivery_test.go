@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"testing"
@@ -76,4 +77,28 @@ func TestKnownBugRestoreLosesAReuseThatTheOwnerHasNotListed(t *testing.T) {
 		violation = errors.New("the origin mix has no reuse")
 	}
 	knownbug.ExpectFailure(t, "lost-reuse", violation)
+}
+
+func TestKnownBugOwnerRecordsAFalseReportOfALostMix(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, owner := studios[0], studios[1]
+	backUpCluster(t, cluster)()
+	startAgents(requester) // The owner's agent has never run, so it has no deposit.
+	request := &apiv1.MixRequest{
+		Id: "coats", Model: testDepositModelName, UsesDeposits: true, HeadKey: []byte("key"),
+		Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 1}, {Studio: "b", WeightPpm: 1}},
+	}
+	require.NoError(t, requester.agent.client.ReportLostMixes(requester.ctx, []*apiv1.Mix{{
+		Spec:   &apiv1.MixSpec{Number: 1, Request: request, GenesisHash: make([]byte, sha256.Size)},
+		Status: &apiv1.MixStatus{State: stateComplete, Members: []*apiv1.MemberStatus{{}, {ContributionCount: 1}}},
+	}}))
+	startAgents(owner)
+	require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx))
+	record, err := owner.agent.store.GetMix(1)
+	require.NoError(t, err)
+	var violation error
+	if record.GetDisclosure() == apiv1.Disclosure_DISCLOSURE_STYLE {
+		violation = errors.New("the owner has recorded a delivery that only the requester asserts")
+	}
+	knownbug.ExpectFailure(t, "false-report", violation)
 }

@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -102,4 +104,24 @@ func TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugRecoveryBetweenTwoChangesOfThePairsMakesTheLiveHomeStale(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	live, directory := studios[0], t.TempDir()
+	writeStyle(t, directory, 1, dataset.MinPairCount+4)
+	live.config.Data = styles.DirectorySource(directory)
+	startAgents(live)
+	live.waitForCommittedScan()
+	archive := live.writeStudioArchive()
+	live.stopAgent()
+	deletePair(t, directory, 0)
+	require.NoError(t, live.reportFromRecoveryCopy(archive, directory))
+	deletePair(t, directory, 1)
+	startAgents(live)
+	var violation error
+	if !live.waitForCommittedScan().IsCurrent() {
+		violation = errors.New("the live home lacks the record of the copy's scan")
+	}
+	knownbug.ExpectFailure(t, "recovery-scan", violation)
 }

@@ -163,6 +163,7 @@ func (r *roleRunner) runStandby(ctx context.Context) error {
 			return follower.Follow(ctx, httpClient, baseURL, followerID)
 		},
 		GetWriteCount: follower.GetWriteCount,
+		MarkTakeover:  func() error { return mirror.MarkPromotion(r.config.Home) },
 		ListAddresses: func() (workerAddresses, pageAddresses []string) {
 			return standby.ListAddresses(r.config.WorkerListenAddress), r.config.gateway.ListLANAddresses()
 		},

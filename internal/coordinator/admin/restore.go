@@ -17,6 +17,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -224,5 +225,7 @@ func (p restorePlan) encodeFirstCommand(administrator string, roster *apiv1.Rost
 	epoch := &statepb.StartEpoch{
 		UnixMs: roster.RestoreUnixMs, RevokesStudios: p.isNewAuthority, Roster: encoded, RestoreCount: roster.RestoreCount,
 	}
-	return proto.Marshal(&statepb.Command{Administrator: administrator, Operation: &statepb.Command_StartEpoch{StartEpoch: epoch}})
+	command := state.NewRestoreCommand(epoch, roster)
+	command.Administrator = administrator
+	return proto.Marshal(command)
 }

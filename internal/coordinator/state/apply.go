@@ -102,6 +102,9 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 
 // isPeriodicCommand reports whether an idle cluster applies command too. The first tick of a term can report a recovery.
 func (m *Machine) isPeriodicCommand(command *statepb.Command) bool {
+	if update := command.GetUpdateLease(); update != nil { // A standby sends its write_sequence every few seconds.
+		return update.Action == apiv1.LeaseAction_LEASE_ACTION_UNSPECIFIED
+	}
 	tick := command.GetTick()
 	return command.GetPresence() != nil || tick != nil && tick.Term == m.globals.LastTick.GetTerm() && tick.LostHistory == nil
 }
@@ -123,7 +126,9 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 	case *statepb.Command_Presence:
 		t.applyPresence(operation.Presence)
 	case *statepb.Command_StartEpoch:
-		t.startEpoch(operation.StartEpoch)
+		t.startEpoch(operation.StartEpoch, t.HasLevel5())
+	case *statepb.Command_StartLevel5Epoch:
+		t.startEpoch(operation.StartLevel5Epoch, true)
 	case *statepb.Command_UpdateSettings:
 		return t.updateSettings(operation.UpdateSettings)
 	case *statepb.Command_RegisterModel:

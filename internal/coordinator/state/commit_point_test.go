@@ -54,7 +54,7 @@ func (f *fixture) restoreBackup(backup kv.Memory) {
 	f.store = maps.Clone(backup)
 	f.reloadMachine()
 	epoch := &statepb.StartEpoch{UnixMs: roster.RestoreUnixMs, RestoreCount: roster.RestoreCount, Roster: encoded}
-	f.requireApplied(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: epoch}})
+	f.requireApplied(state.NewRestoreCommand(epoch, roster))
 	f.reloadMachine()
 }
 

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 func TestStandbyWithALowerWriteSequenceIsOutOfSync(t *testing.T) {
@@ -82,5 +84,41 @@ func TestReportsOfOtherDirectoriesNameNoHolderFromLevel5(t *testing.T) {
 		}
 		require.False(t, f.getLease().AwaitsReports)
 		require.Equal(t, f.laptop.DirectoryId, f.getLease().GetHolder().DirectoryId)
+	}
+}
+
+func TestOnlyACommandOfLevel5RestoresTheKeysOfRemovedHomes(t *testing.T) {
+	f := newLeaseFixture(t)
+	require.NotNil(t, state.NewRestoreCommand(new(statepb.StartEpoch), f.readRoster()).GetStartEpoch())
+	earlier := maps.Clone(f.store)
+	f.requireApplied(newRaiseLevel(5))
+	f.requireApplied(f.newUpdate(f.laptop, 1, removeAction))
+	roster := f.readRoster()
+	roster.RestoreCount, roster.RestoreUnixMs = 1, 1000
+	encoded, err := proto.Marshal(roster)
+	require.NoError(t, err)
+	epoch := &statepb.StartEpoch{UnixMs: roster.RestoreUnixMs, RestoreCount: roster.RestoreCount, Roster: encoded}
+	require.Nil(t, state.NewRestoreCommand(epoch, roster).GetStartEpoch())
+
+	f.store = earlier
+	f.reloadMachine()
+	f.requireApplied(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: epoch}})
+	require.False(t, f.machine.HasLevel5(), "a node of release 2f407166 applies this command too")
+	require.Empty(t, f.getLease().RemovedHomeKeys)
+}
+
+func TestWriteSequenceCausesNoReadOfTheRoster(t *testing.T) {
+	f := newLeaseFixture(t)
+	f.requireApplied(newRaiseLevel(5))
+	require.False(t, f.machine.IsMixTraffic(f.newUpdate(f.laptop, 1, removeAction)))
+	roster := proto.CloneOf(f.readRoster())
+	for _, f.desk.WriteSequence = range []uint64{2, 1} {
+		update := f.newUpdate(f.desk, 0, apiv1.LeaseAction_LEASE_ACTION_UNSPECIFIED)
+		require.True(t, f.machine.IsMixTraffic(update))
+		results, changes, err := f.machine.Apply(f.store, []*statepb.Command{update})
+		require.NoError(t, err)
+		require.Nil(t, results[0].Refusal)
+		require.False(t, changes.MayChangeRoster)
+		require.True(t, proto.Equal(roster, f.readRoster()))
 	}
 }

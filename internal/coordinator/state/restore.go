@@ -56,7 +56,19 @@ func (m *Machine) CheckRestored(store kv.Reader) error {
 		"another consortium: join with another --home")
 }
 
-func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
+// NewRestoreCommand returns the first command of a restored cluster. roster is the decoded epoch.Roster. A node of release 2f407166
+// would ignore the keys of removed homes, and so diverge from an upgraded one. With such keys, the command therefore stops that node.
+func NewRestoreCommand(epoch *statepb.StartEpoch, roster *apiv1.Roster) *statepb.Command {
+	for _, history := range roster.Histories {
+		if len(history.GetRemovedHomeKeys()) > 0 {
+			return &statepb.Command{Operation: &statepb.Command_StartLevel5Epoch{StartLevel5Epoch: epoch}}
+		}
+	}
+	return &statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: epoch}}
+}
+
+// startEpoch uses feature level 5 only with allowsLevel5.
+func (t *transaction) startEpoch(epoch *statepb.StartEpoch, allowsLevel5 bool) {
 	// The restored cluster counts its Raft terms from the start.
 	firstTick := &statepb.Tick{UnixMs: epoch.UnixMs}
 	lastMixNumber := uint64(max(epoch.UnixMs, 0))
@@ -106,7 +118,9 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 		t.recordError(t.updateRestoredStudio(latest))
 		if isMerged {
 			t.setRemovedKey(latest.Id, roster.Histories[latest.Id].GetRemovedKeyFingerprint())
-			t.adoptRemovedHomeKeys(latest.Id, roster.Histories[latest.Id].GetRemovedHomeKeys())
+			if allowsLevel5 {
+				t.adoptRemovedHomeKeys(latest.Id, roster.Histories[latest.Id].GetRemovedHomeKeys())
+			}
 			t.recordError(t.adoptCommittedLog(t.studios[latest.Id], roster.Histories[latest.Id].GetCommittedLog()))
 		}
 		if isMerged && t.hasLevel2() && !latest.IsRemoved {

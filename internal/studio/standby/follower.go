@@ -47,6 +47,8 @@ type Standby struct {
 	Follow func(ctx context.Context, holder *apiv1.StudioHome, followerID string) error
 	// GetWriteCount returns the number of writes that Follow has stored.
 	GetWriteCount func() uint64
+	// MarkTakeover, if set, precedes each request for the lease. A previous agent may take it back without having followed.
+	MarkTakeover func() error
 	// ListAddresses returns those at which this home's agent will listen.
 	ListAddresses func() (workerAddresses, pageAddresses []string)
 }
@@ -71,6 +73,9 @@ func (h *Home) RunStandbyLoop(ctx context.Context, standby Standby) {
 		writeCount, isRaised := standby.GetWriteCount(), false
 		lease, err := h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest {
 			request := decideStandbyUpdate(lease, h.describeSelf(), h.getFile(), h.isHolderOff())
+			if request.GetAction() == apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER && standby.MarkTakeover != nil {
+				_ = standby.MarkTakeover() // probeDisk follows, and reports a failing disk.
+			}
 			if request == nil && writeCount != publishedWriteCount && lease.IsSynchronizedStandby(h.describeSelf()) {
 				// The coordinator can then tell this directory from each earlier image of it. A takeover reports a failing disk.
 				if isRaised = h.updateFile(func(file *leaseFile) { file.WriteSequence++ }) == nil; isRaised {

@@ -264,6 +264,21 @@ func TestKnownBugDiskImageAfterTheLastWriteSequenceTakesOver(t *testing.T) {
 	})
 }
 
+func TestKnownBugRecentDiskImageOfAConnectedStandbyTakesOver(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		time.Sleep(2 * callTimeout)
+		sequence := s.getLease().GetStandby().GetWriteSequence()
+		s.waitUntil(time.Minute, "the next write_sequence", func() bool { return s.lease.GetStandby().GetWriteSequence() > sequence })
+		restoreImageOfStandby(laptop, desk, time.Second)
+		s.runLocked(func() { s.confirmed = nil }) // The simulation would report the loss itself.
+		var violation error
+		if s.countWritesDuring(time.Minute) > 0 {
+			violation = errors.New("the image has taken over without the later writes")
+		}
+		knownbug.ExpectFailure(s.t, "recent-image", violation)
+	})
+}
+
 func TestUnconfirmedAgentSendsWorkersToTheOtherHome(t *testing.T) {
 	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
 		laptop.stop(false)
@@ -384,4 +399,40 @@ func TestOutdatedDirectoriesOfBothHomesDoNotHideATakeover(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStandbyPublishesOneWriteSequenceAtItsStartAndNoneWithoutAWrite(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, _, desk *machine) {
+		time.Sleep(2 * followerPollInterval)
+		desk.stop(true)
+		initialSequence := s.getLease().GetStandby().GetWriteSequence()
+		home := newHome(desk.key, desk.directoryID, desk.file, desk)
+		home.config, home.writeFile = desk.home.config, func(leaseFile) error { return nil }
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+		defer cancel()
+		home.RunStandbyLoop(ctx, Standby{Follow: desk.followAgent, GetWriteCount: func() uint64 { return 0 }, ListAddresses: listNoAddresses})
+		require.Equal(s.t, initialSequence+1, s.getLease().GetStandby().GetWriteSequence())
+	})
+}
+
+func TestHomeThatTakesTheLeaseBackMarksTheTakeover(t *testing.T) {
+	runSimulation(t, 0, func(s *simulation, laptop, desk *machine) {
+		time.Sleep(2 * followerPollInterval) // The standby stores the lease.
+		desk.stop(true)
+		laptop.stop(true)
+		for _, successor := range []*machine{desk, laptop} {
+			home, isMarked := newHome(successor.key, successor.directoryID, successor.file, successor), false
+			home.config, home.writeFile = successor.home.config, func(leaseFile) error { return nil }
+			require.Equal(s.t, RoleStandby, home.RefreshRole(s.t.Context()))
+			home.RunStandbyLoop(s.t.Context(), Standby{
+				Follow: successor.followAgent, GetWriteCount: successor.countWrites, ListAddresses: listNoAddresses,
+				MarkTakeover: func() error {
+					isMarked = !s.getLease().GetHolder().IsSameDirectory(home.describeSelf())
+					return nil
+				},
+			})
+			require.Equal(s.t, RoleAgent, home.GetRole())
+			require.True(s.t, isMarked)
+		}
+	})
 }

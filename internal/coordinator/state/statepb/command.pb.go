@@ -82,6 +82,7 @@ type Command struct {
 	//	*Command_ReportUse
 	//	*Command_UpdateLease
 	//	*Command_ReportLostMixes
+	//	*Command_StartLevel5Epoch
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -513,6 +514,15 @@ func (x *Command) GetReportLostMixes() *v1.ReportLostMixesRequest {
 	return nil
 }
 
+func (x *Command) GetStartLevel5Epoch() *StartEpoch {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_StartLevel5Epoch); ok {
+			return x.StartLevel5Epoch
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -671,6 +681,11 @@ type Command_ReportLostMixes struct {
 	ReportLostMixes *v1.ReportLostMixesRequest `protobuf:"bytes,230,opt,name=report_lost_mixes,json=reportLostMixes,proto3,oneof"`
 }
 
+type Command_StartLevel5Epoch struct {
+	// Like start_epoch, but it raises the level to 5 and keeps the roster's removed_home_keys. A node of an earlier release stops at it.
+	StartLevel5Epoch *StartEpoch `protobuf:"bytes,231,opt,name=start_level5_epoch,json=startLevel5Epoch,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -744,6 +759,8 @@ func (*Command_ReportUse) isCommand_Operation() {}
 func (*Command_UpdateLease) isCommand_Operation() {}
 
 func (*Command_ReportLostMixes) isCommand_Operation() {}
+
+func (*Command_StartLevel5Epoch) isCommand_Operation() {}
 
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
@@ -2143,7 +2160,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x15api/v1/lost_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\x82\x16\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x19api/v1/commit_point.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x12api/v1/lease.proto\x1a\x15api/v1/lost_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\x1a,internal/coordinator/state/statepb/pin.proto\"\xd3\x16\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -2204,7 +2221,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
 	"report_use\x18P \x01(\v2\x1e.sketchmix.v1.ReportUseRequestH\x00R\treportUse\x12E\n" +
 	"\fupdate_lease\x18F \x01(\v2 .sketchmix.v1.UpdateLeaseRequestH\x00R\vupdateLease\x12S\n" +
-	"\x11report_lost_mixes\x18\xe6\x01 \x01(\v2$.sketchmix.v1.ReportLostMixesRequestH\x00R\x0freportLostMixesB\v\n" +
+	"\x11report_lost_mixes\x18\xe6\x01 \x01(\v2$.sketchmix.v1.ReportLostMixesRequestH\x00R\x0freportLostMixes\x12O\n" +
+	"\x12start_level5_epoch\x18\xe7\x01 \x01(\v2\x1e.sketchmix.state.v1.StartEpochH\x00R\x10startLevel5EpochB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionB\x16\n" +
 	"\x14_revocation_sequenceJ\x04\b\r\x10\x0e\"m\n" +
@@ -2420,26 +2438,27 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	39, // 34: sketchmix.state.v1.Command.report_use:type_name -> sketchmix.v1.ReportUseRequest
 	40, // 35: sketchmix.state.v1.Command.update_lease:type_name -> sketchmix.v1.UpdateLeaseRequest
 	41, // 36: sketchmix.state.v1.Command.report_lost_mixes:type_name -> sketchmix.v1.ReportLostMixesRequest
-	42, // 37: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	3,  // 38: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	43, // 39: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	8,  // 40: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
-	43, // 41: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
-	7,  // 42: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
-	5,  // 43: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
-	4,  // 44: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
-	43, // 45: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
-	43, // 46: sketchmix.state.v1.LostHistory.consents:type_name -> sketchmix.v1.Studio
-	44, // 47: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
-	6,  // 48: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersion
-	45, // 49: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
-	10, // 50: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	46, // 51: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	15, // 37: sketchmix.state.v1.Command.start_level5_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	42, // 38: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	3,  // 39: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
+	43, // 40: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	8,  // 41: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	43, // 42: sketchmix.state.v1.LostHistory.latest_keys:type_name -> sketchmix.v1.Studio
+	7,  // 43: sketchmix.state.v1.LostHistory.style_holders:type_name -> sketchmix.state.v1.LostStyleHolders
+	5,  // 44: sketchmix.state.v1.LostHistory.committed_versions:type_name -> sketchmix.state.v1.CommittedVersions
+	4,  // 45: sketchmix.state.v1.LostHistory.committed_logs:type_name -> sketchmix.state.v1.LostCommittedLog
+	43, // 46: sketchmix.state.v1.LostHistory.second_keys:type_name -> sketchmix.v1.Studio
+	43, // 47: sketchmix.state.v1.LostHistory.consents:type_name -> sketchmix.v1.Studio
+	44, // 48: sketchmix.state.v1.LostCommittedLog.log:type_name -> sketchmix.v1.CommittedLog
+	6,  // 49: sketchmix.state.v1.CommittedVersions.versions:type_name -> sketchmix.state.v1.CommittedVersion
+	45, // 50: sketchmix.state.v1.LostStyleHolders.held_styles:type_name -> sketchmix.v1.HeldStyle
+	10, // 51: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	46, // 52: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -2486,6 +2505,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_ReportUse)(nil),
 		(*Command_UpdateLease)(nil),
 		(*Command_ReportLostMixes)(nil),
+		(*Command_StartLevel5Epoch)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}
