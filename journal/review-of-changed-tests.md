@@ -77,3 +77,24 @@ In one of the nine, nothing was cut off: with a delay of 1.1 s on the link, `stu
 
 A second model compared the copies with their originals. That last change had hidden [a bug](bugs/slow-links.md), and the original script now passes. No other change touches a verdict, and all nine
 copies that accept the exit status still show their bugs on 178d49d. Three also accept it in their controls, whose links are up, which is looser than needed. The two that wait for level 5 were only read.
+
+## The tests that the lease's write sequence changed
+
+A model that wrote none of the changes up to 1a2a31dc planted each bug below in package `standby`.
+
+| Planted bug | Tests that fail |
+|---|---|
+| A write does not wait for a restarting standby | `TestRestartLeavesTheStandbyInSync`, and one more |
+| A restart forgets the write sequence | `TestRestartLeavesTheStandbyInSync` |
+| The standby updates the lease at each poll, without a write | Only `TestAgentActsAfterItsSuccessorHasFailedWithoutAWrite`, because each update restarts its wait |
+| The standby publishes only at its start | `TestDiskImageOfAStandbyDoesNotTakeOver` |
+| The standby publishes nothing at its start | None |
+| A successor confirms without marking the previous agent as out of sync | Five, with both random simulations |
+| The previous agent does not wait for its successor's start | `TestAgentActsAfterItsSuccessorHasFailedWithoutAWrite` |
+| A home ignores the roster's removed keys | `TestOutdatedHomeRevivesNoStandbyThatARosterListsAsRemoved` |
+
+`TestRestartLeavesTheStandbyInSync` is as strict as before about the standby's state. It no longer bounds the number of updates, because it subtracts each one with a write sequence.
+`TestStandbyPublishesOneWriteSequenceAtItsStartAndNoneWithoutAWrite` now does, and fails for the third and the fifth bug.
+
+The tests of lost-delivery, failed-successor and roster-standby assert more than the expected failures that they replace. This was only read for the first. The expected failure recovery-scan was removed although
+[a case remains](bugs/recovery-makes-live-home-stale.md), so it is back.

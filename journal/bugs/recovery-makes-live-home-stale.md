@@ -21,4 +21,8 @@ shares nothing of that style. A stale home's scan ends a replaced style's deposi
 **Cost.** A random ID matches one digest with a probability of 2^-36. The copy's report can still end deposits, which the live home then repeats. A live home that was off while the copy saw two
 further states of the directory has missed one, and is stale.
 
+**Open.** A tester showed on real processes that one missed state suffices: five pairs are added while the live agent is off, the copy scans them, and five more are added before the live home starts.
+A deletion or a move in place of the first addition fails too, and each change alone passes. No fix was built. The live home could try the digests of its new pairs in the order of their file times,
+which covers only additions (`TestKnownBugRecoveryBetweenTwoChangesOfThePairsMakesTheLiveHomeStale`).
+
 **Tests.** `TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent`, `TestHomeSkipsOnlyTheScansThatItHasMadeInTheSameOrder`, `TestHomeSkipsNoOwnerDecision`, and a step of `TestRandomRecoveriesOfRunningHomes`.

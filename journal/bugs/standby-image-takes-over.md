@@ -26,4 +26,7 @@ candidate's takeover. Any change of the standby's addresses could cause that bef
 **Limit.** An image from after the last published value still passes, if the agent fails before the standby has been absent for 5 s. The coordinator and the image then have the same state
 as in a history without the later writes, in which the takeover is promised (`TestKnownBugDiskImageAfterTheLastWriteSequenceTakesOver`).
 
+**Open.** A second reader (a model) found that this limit holds only while the coordinator is unreachable. Otherwise the first rejected option would close the window of 4 s, for one log entry
+per confirmation. It was not built (recent-image, `TestKnownBugRecentDiskImageOfAConnectedStandbyTakesOver`).
+
 **Tests.** `TestDiskImageOfAStandbyDoesNotTakeOver`, `TestRandomFaultsAndDiskImagesLoseNoConfirmedWrite`, `TestStandbyWithALowerWriteSequenceIsOutOfSync`.
