@@ -40,6 +40,14 @@ func (c gatedConn) Write(data []byte) (int, error) {
 }
 
 func TestRepetitionOfAnUnansweredRequestReturnsItsMix(t *testing.T) {
+	checkRepetition(t, "coats", false)
+}
+
+func TestRepetitionAfterARestartReturnsTheUnansweredMix(t *testing.T) {
+	checkRepetition(t, "", true)
+}
+
+func checkRepetition(t *testing.T, name string, isRestarted bool) {
 	_, studios := enrollLearningStudios(t, 2)
 	requester, downlink := studios[0], new(sync.RWMutex)
 	proxy := httptest.NewUnstartedServer(new(countingProxy))
@@ -50,7 +58,10 @@ func TestRepetitionOfAnUnansweredRequestReturnsItsMix(t *testing.T) {
 	startAndDeposit(studios...)
 	requester.setSharing(&apiv1.Sharing{})
 	request := newCreateRequest("m", "b")
-	request.Name = "coats"
+	if request.Name = name; isRestarted { // The plan then needs no catalogue, for which the repetition would wait.
+		request.Model = testDepositModelName
+		request.Weights = []*apiv1.StudioWeight{{Studio: "a", Weight: 1}, {Studio: "b", Weight: 1}}
+	}
 
 	downlink.Lock()
 	openDownlink := sync.OnceFunc(downlink.Unlock)
@@ -68,11 +79,16 @@ func TestRepetitionOfAnUnansweredRequestReturnsItsMix(t *testing.T) {
 	})
 	cancel()
 	caller.Wait()
+	if isRestarted {
+		requester.stopAgent()
+		requester.startAgent()
+		coordinatortest.WaitUntil(t, "the agent has read its data set", func() bool { return requester.getStatus().GetPairCount() > 0 })
+	}
 
 	// The agent now refuses that request as a new one. The delay only lets the repetition precede the mix's event.
 	require.NoError(t, requester.agent.decisions.Restrict(&policypb.Record{Author: "owner", ForbidsPrivateRequests: new(true)}))
 	time.AfterFunc(300*time.Millisecond, openDownlink)
 	repeated := callAgent(requester.testStudio, requester.api.CreateMix, request)
 	require.Equal(t, listed[0].GetSpec().GetNumber(), repeated.GetMix().GetSpec().GetNumber())
-	require.Equal(t, "coats", repeated.GetName())
+	require.Equal(t, name, repeated.GetName())
 }

@@ -12,6 +12,13 @@ records the client's epoch, so that no earlier attempt can still commit. The age
 
 **Cost.** Such a refusal takes two or three more round trips.
 
-**What remains.** The agent keeps the unanswered IDs in memory. Between its restart and its first copy of the list, a repetition that the agent itself refuses can still miss the mix.
-
 **Test.** `TestRepetitionOfAnUnansweredRequestReturnsItsMix`.
+
+## After a restart
+
+The unanswered IDs were only in memory. A second tester (a model) killed the agent after the lost answer, and the repetition was refused before the first copy of the list.
+
+Every request is now synced to the store before it is sent, as a named one was already, and such an entry marks its ID as unanswered. The median of an unnamed request rose from 6.5 to 7.0 ms
+to 7.2 to 7.7 ms, in three runs each. Settling every refusal until the first copy needs no write, but would turn each refusal of an offline agent into an unknown outcome.
+
+**Test.** `TestRepetitionAfterARestartReturnsTheUnansweredMix`.

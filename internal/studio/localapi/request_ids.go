@@ -84,8 +84,12 @@ func (s *Server) submitOnce(ctx context.Context, id string, submit func() (*apiv
 	if err != nil {
 		return nil, err
 	}
+	isPending, err := s.store.HasPendingRequest(id) // Only the store has the attempts of an earlier process.
+	if err != nil {
+		return nil, err
+	}
 	mix, err := submit()
-	isUnsettled := s.requests.takeUnsettled(id) || apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED
+	isUnsettled := s.requests.takeUnsettled(id) || isPending || apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED
 	switch {
 	case hasErrorCode(err, codeOutcomeUnknown), isUnsettled && hasErrorCode(err, codeCoordinatorUnavailable):
 		s.requests.markUnsettled(id)

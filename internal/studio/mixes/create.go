@@ -98,17 +98,13 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	return mix, err
 }
 
-// storePendingRequest makes the fields that stay in the studio durable, because the mix can be created without an answer.
+// storePendingRequest makes the attempt and the fields that stay in the studio durable, because the mix can be created without an answer.
 func (k *recordKeeper) storePendingRequest(request Request) error {
-	key := formatRequestKey(request.Mix)
-	if request.Name == "" && request.RepeatedMix == 0 && len(request.RequestedWeights) == 0 {
-		return k.config.Store.DeletePendingRequest(key) // An abandoned request may have had a name.
-	}
 	repeated, err := k.config.Store.GetMix(request.RepeatedMix)
 	if err != nil {
 		return err
 	}
-	return errors.Join(k.config.Store.PutPendingRequest(key, &storepb.MixRecord{
+	return errors.Join(k.config.Store.PutPendingRequest(formatRequestKey(request.Mix), &storepb.MixRecord{
 		Name: request.Name, RepeatedMix: request.RepeatedMix, OwnStyles: request.OwnStyles, IsBlendUnverified: repeated.GetIsBlendUnverified(),
 		RequestedWeights: request.RequestedWeights,
 	}), k.config.Store.Sync())

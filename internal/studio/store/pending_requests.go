@@ -18,6 +18,16 @@ func (m *Mixes) GetPendingRequest(requestKey string) (*storepb.MixRecord, error)
 	return getMessage[storepb.MixRecord](m.database, makePendingRequestKey(requestKey))
 }
 
+// HasPendingRequest reports whether the mix ID has a pending request. A request's key begins with its ID and a space.
+func (m *Mixes) HasPendingRequest(id string) (isFound bool, err error) {
+	keys := keyRange{lower: makePendingRequestKey(id + " "), upper: makePendingRequestKey(id + "!")}
+	err = m.visitRange(keys, func(_, _ []byte) error {
+		isFound = true
+		return ErrStop
+	})
+	return isFound, err
+}
+
 // DeletePendingRequest reverts PutPendingRequest. It writes nothing if requestKey has no value.
 func (m *Mixes) DeletePendingRequest(requestKey string) error {
 	key := makePendingRequestKey(requestKey)
