@@ -36,8 +36,19 @@ On real processes at 1 Mbit/s, the studio's node was killed after 200,000 bytes.
 | 378,000 | 588,442 | 393,575 | 383,634 |
 
 That proxy has no delay, so a long link loses about 25,000 bytes more. Forwarding sends those bodies over the links between nodes twice, so each node limits it to 2 MB/s, or 16 such uplinks.
-The cluster's throughput was not measured again. It needs feature level 5, because an earlier node rejects the frame.
+It needs feature level 5, because an earlier node rejects the frame.
 Tests: `TestSlowUploadResumesOnAnotherNodeAfterEachLoss`, `TestForwardedPartsAreJoinedWithoutAGapAndDiscarded`. The expected failure stays, because its upload takes no time.
+
+A tester (a model) then ran `sketchmix bench` at saturation, on three nodes with 6 of 32 idle cores each, in three alternating runs of 8 s. Forwarding has no cost beyond their spread.
+
+| Uploads per second | b98bf908 | With forwarding and that day's other changes |
+|---|---|---|
+| 16,000 bytes, 40 studios | 16,007 to 21,487 | 18,612 to 21,034 |
+| 100,000 bytes, 500 studios | 1,493 to 2,882 | 2,862 to 2,920 |
+| 390,000 bytes, 40 studios | 748 to 889 | 856 to 936 |
+
+The host delayed the first run of b98bf908, which gave its lowest figures. With 24 slow uploads at once, and a node killed or paused every few seconds, an acknowledged delta took 398,128 bytes
+instead of 412,844, in one run each.
 
 ## Still open
 

@@ -17,6 +17,8 @@ const (
 	// callCostBytes is the least cost of a call.
 	callCostBytes      = 2000
 	costBytesPerSecond = callsPerSecond * callCostBytes
+	// smallMessageCostBytes allows ten times callsPerSecond, which exceeds the heartbeats of maxCallCount sessions.
+	smallMessageCostBytes = callCostBytes / 10
 	// A burst of writes enters the log at once, before the other studios' uploads. A read is also charged for pauses of this process.
 	writeBurstBytes, readBurstBytes = costBytesPerSecond, 4 * costBytesPerSecond
 	// readTimePerCall costs as much as a call, so that a studio's reads hold the state's lock for at most 5% of the time.
@@ -31,6 +33,8 @@ type callRates struct {
 	reads, sessions                     *readRate
 	commands, consentChanges, downloads *costRate
 	uploads                             *uploadRate
+	// smallMessages is charged for heartbeats and small chunks, which no other limit counts.
+	smallMessages *rate.Limiter
 }
 
 func newCallRates() *callRates {
@@ -39,9 +43,15 @@ func newCallRates() *callRates {
 		sessions:       &readRate{costRate: newCostRate("new sessions", readBurstBytes)},
 		commands:       newCostRate("commands", writeBurstBytes),
 		consentChanges: newCostRate("changes of its consent", writeBurstBytes),
+		smallMessages:  rate.NewLimiter(costBytesPerSecond, writeBurstBytes),
 		downloads:      newCostRate("downloads", readBurstBytes),
 		uploads:        &uploadRate{costRate: newCostRate("uploads that add no delta to a round", writeBurstBytes)},
 	}
+}
+
+// paceSmallMessage delays the reader of a stream, whose flow control then delays the client.
+func (r *callRates) paceSmallMessage(ctx context.Context) {
+	_ = r.smallMessages.WaitN(ctx, smallMessageCostBytes) // The caller notices the end of ctx itself.
 }
 
 // costRate is a token bucket of cost in bytes.

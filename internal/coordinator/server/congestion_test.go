@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -48,24 +49,24 @@ func TestRestrictionBypassesACongestedConnection(t *testing.T) {
 	})
 }
 
-func TestUnreadResponseEndsAndFreesItsMemory(t *testing.T) {
-	runOnSimulatedClock(t, func(t *testing.T) {
-		cluster := startCluster(t, 1)
-		studio, manifest := cluster.startStudios(1)[0], cluster.registerModel(4000).GetManifest().CloneVT()
-		manifest.Name = "incompressible"
-		weights, random := make([]float32, manifest.GetTensors()[0].GetShape()[0]), rand.New(rand.NewPCG(1, 1))
-		for index := range weights {
-			weights[index] = random.Float32()
-		}
-		definition, err := model.NewModel(manifest, weights, weights)
-		require.NoError(t, err)
-		cluster.proposeCommand(&statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: definition}})
-		link := new(faultyLink)
-		defer link.cutConnections()
-		transport := &http.Transport{
-			TLSClientConfig: studio.tls.Clone(), ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1024},
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return link.dialAddress(ctx, address) },
-		}
+// startUnreadResponses makes count calls on one connection, whose responses have about 40 KB.
+func startUnreadResponses(t *testing.T, cluster *testCluster, count int) (lastBody io.Reader) {
+	studio, manifest := cluster.startStudios(1)[0], cluster.registerModel(4000).GetManifest().CloneVT()
+	manifest.Name = "incompressible"
+	weights, random := make([]float32, manifest.GetTensors()[0].GetShape()[0]), rand.New(rand.NewPCG(1, 1))
+	for index := range weights {
+		weights[index] = random.Float32()
+	}
+	definition, err := model.NewModel(manifest, weights, weights)
+	require.NoError(t, err)
+	cluster.proposeCommand(&statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: definition}})
+	link := new(faultyLink)
+	t.Cleanup(link.cutConnections)
+	transport := &http.Transport{
+		TLSClientConfig: studio.tls.Clone(), ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1024},
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return link.dialAddress(ctx, address) },
+	}
+	for range count {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
 			"https://"+cluster.nodes[0].peer.ClientAddress+apiv1connect.CoordinatorServiceGetModelProcedure,
 			strings.NewReader(fmt.Sprintf(`{"name": %q}`, manifest.GetName())))
@@ -73,11 +74,35 @@ func TestUnreadResponseEndsAndFreesItsMemory(t *testing.T) {
 		request.Header.Set("Content-Type", "application/json")
 		response, err := transport.RoundTrip(request)
 		require.NoError(t, err)
-		defer response.Body.Close()
+		t.Cleanup(func() { _ = response.Body.Close() })
 		require.Equal(t, http.StatusOK, response.StatusCode)
+		lastBody = response.Body
+	}
+	return lastBody
+}
+
+func TestUnreadResponseEndsAndFreesItsMemory(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		startUnreadResponses(t, cluster, 1)
 		time.Sleep(time.Minute)
 		require.Positive(t, cluster.sumMetric("sketchmix_admitted_bytes"))
 		time.Sleep(time.Minute + time.Second)
 		require.Zero(t, cluster.sumMetric("sketchmix_admitted_bytes"))
+	})
+}
+
+func TestResponseWithItsShareOfASlowConnectionCompletes(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 1)
+		body, startTime := startUnreadResponses(t, cluster, 10), time.Now()
+		var err error
+		for ; err == nil; time.Sleep(4 * time.Second) { // A tenth of 2,560 bytes/s.
+			_, err = io.CopyN(io.Discard, body, 1024)
+		}
+		require.Equal(t, io.EOF, err)
+		require.Greater(t, time.Since(startTime), 2*time.Minute)
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, cluster.sumMetric("sketchmix_admitted_bytes"), "the unread ones have ended")
 	})
 }

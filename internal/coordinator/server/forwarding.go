@@ -20,7 +20,9 @@ const (
 	forwardingDelay = 250 * time.Millisecond
 	// forwardedBytesPerSecond bounds what forwarding adds to each link between nodes. It covers 16 uplinks of 1 Mbit/s per node.
 	forwardedBytesPerSecond = 2_000_000
-	noteHeaderBytes         = sha256.Size + 4 + 4 + 1
+	// minForwardedBytes bounds the number of notes, which share their queues with the log's messages.
+	minForwardedBytes = 4096
+	noteHeaderBytes   = sha256.Size + 4 + 4 + 1
 )
 
 // noteSender is an optional extension of a Node.
@@ -52,10 +54,10 @@ func (s *Server) handleNote(note []byte) {
 	}
 }
 
-// forwardBody follows each chunk. Bytes that exceed the node's rate wait for the next one.
+// forwardBody follows each chunk. Bytes that are too few, or exceed the node's rate, wait for the next one.
 func (u *largeUpload) forwardBody(body *bodyProgress) {
 	server, part := u.server, body.payload[u.forwardedBytes:]
-	if server.notes == nil || !u.canResume || server.directory.featureLevel.Load() < 5 ||
+	if server.notes == nil || !u.canResume || len(part) < minForwardedBytes || server.directory.featureLevel.Load() < 5 ||
 		body.lastChunkTime.Sub(body.firstChunkTime) < forwardingDelay || !server.forwardingLimiter.AllowN(time.Now(), len(part)) {
 		return
 	}

@@ -66,7 +66,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 			return
 		}
 		if admitted.memory == nil { // A bidirectional call has its own limits.
-			writer = timeoutWriter{writer}
+			writer = timeoutWriter{writer, admitted.connection}
 		}
 		handler.ServeHTTP(writer, request)
 		if admitted.onFinish != nil {

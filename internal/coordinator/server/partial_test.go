@@ -3,8 +3,10 @@ package server
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
@@ -47,4 +49,25 @@ func TestForwardedPartsAreJoinedWithoutAGapAndDiscarded(t *testing.T) {
 	sendParts()
 	server.handleNote(encodeNote(key, 0, nil))
 	require.Empty(t, server.partialBodies.bodies)
+}
+
+// noteCounter is a noteSender without peers.
+type noteCounter struct {
+	noteSender
+	count int
+}
+
+func (c *noteCounter) BroadcastNote([]byte) { c.count++ }
+
+func TestSmallChunksShareANote(t *testing.T) {
+	notes := new(noteCounter)
+	server := &Server{notes: notes, forwardingLimiter: rate.NewLimiter(rate.Inf, 0), directory: new(directory)}
+	server.directory.featureLevel.Store(5)
+	upload := &largeUpload{call: &call{studio: newStudio("a")}, server: server, canResume: true}
+	body := &bodyProgress{lastChunkTime: time.Time{}.Add(forwardingDelay)}
+	for range 3 * minForwardedBytes {
+		body.payload = append(body.payload, 0)
+		upload.forwardBody(body)
+	}
+	require.Equal(t, 3, notes.count)
 }

@@ -184,7 +184,9 @@ func (s *session) handleLaterMessage(message *apiv1.SessionRequest) error {
 	if message.GetHello() != nil {
 		return newInvalidRefusal("a session has one Hello, in its first message")
 	}
-	s.recordHeartbeat(message)
+	if s.recordHeartbeat(message); len(message.GetUploads())+len(message.GetSkips()) == 0 {
+		s.studio.rates.paceSmallMessage(s.ctx)
+	}
 	return s.submitBatch(message)
 }
 

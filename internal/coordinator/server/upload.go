@@ -23,6 +23,8 @@ const (
 	timeoutRetryMs        = 1000
 	// drainTimeout only guards against a stream that is still open. A closed one returns its buffered data at once.
 	drainTimeout = time.Second
+	// smallChunkBytes is the size below which a chunk costs the node more than its bytes do.
+	smallChunkBytes = 1024
 )
 
 type uploadStream = bidiStream[apiv1.UploadDeltaRequest, apiv1.UploadDeltaResponse]
@@ -307,6 +309,9 @@ func (u *largeUpload) receiveChunks(ctx context.Context, body *bodyProgress) err
 				return nil
 			}
 			if err = received.err; err == nil {
+				if len(received.message.GetChunk()) < smallChunkBytes {
+					u.studio.rates.paceSmallMessage(ctx)
+				}
 				err = u.appendChunk(body, received.message.GetChunk())
 				sendSignal(u.isHandled)
 			}
