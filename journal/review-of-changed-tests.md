@@ -98,3 +98,20 @@ A model that wrote none of the changes up to 1a2a31dc planted each bug below in 
 
 The tests of lost-delivery, failed-successor and roster-standby assert more than the expected failures that they replace. This was only read for the first. The expected failure recovery-scan was removed although
 [a case remains](bugs/recovery-makes-live-home-stale.md), so it is back.
+
+## The changes of the coordinator and the client after b98bf908
+
+A model that wrote none of them planted 14 bugs. Eight were found at once. The other six now have tests, each of which was seen to fail.
+
+| Test or rule | Result | Planted |
+|---|---|---|
+| `TestCopiesAreBounded` | As strict | No lifetime; no bound on memory |
+| `TestEntryIsSentWholeOnceItsCopyMayBeEvicted`, `TestRecordsOfEntriesAreBounded` | As strict, at the new bound | No bound on the later bytes; no eviction of records |
+| The age of a record, and the bound on copies in files | Untested. Now `TestEntryIsSentWholeOnceItsCopyMayHaveExpired` and `TestCopiesOutsideMemoryAreBounded`. | No age; no check at the claim; no bound |
+| `TestRestrictionEndsTheGrantsOfWaitingMixes` and the tests of a first list | Its replaced case asserted the old rule, and the new one is as exact | A deleted pair is ignored; the listed studios' keys are deleted; a deposit without a grant is kept |
+| A first list together with a restricted parent style | Untested. Now `TestFirstListEndsAGrantWhoseParentStyleBecomesPrivate`. | The parent is ignored |
+| The fake coordinator of `studio/partners` | It follows the node's rule for `required_digest` | The field is not sent |
+| The checker's rule for a first list | Untested in both directions. `TestFaultsInAMixOfDepositsAreFound` has three more cases. | Standing deposits are spared too; none is spared |
+
+The checker is looser in one respect. It accepts any deposit that is not standing after a first list, if a list before the use has the whole cohort. The coordinator keeps only one whose grant a mix
+awaits, which no history shows. A use by a cohort that the owner has not listed is still reported.

@@ -123,6 +123,22 @@ func TestFirstListEndsAGrantOnlyForUnlistedStudios(t *testing.T) {
 	require.Equal(t, apiv1.MixState_MIX_STATE_COMPLETE, f.requireApplied(f.newCheckedComplete(waiting, 0)).Mix.Status.State)
 }
 
+func TestFirstListEndsAGrantWhoseParentStyleBecomesPrivate(t *testing.T) {
+	f := newDepositFixture(t)
+	parent := &apiv1.StyleSharing{Style: "parent", Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+	f.commitDecisions("b", &commitRequest{IsWidening: true, Sharing: &apiv1.Sharing{IsSharedWithAll: true, Styles: []*apiv1.StyleSharing{parent}}})
+	for _, studio := range []string{"b", "c"} {
+		f.commitDecisions(studio, &commitRequest{WithdrawnStyles: []string{""}})
+	}
+	deposit := f.newDeposit("b", 3, f.createDepositMix("a", "b", "c"))
+	deposit.GetUpload().Header.Deposit.ParentStyles = []string{"parent"}
+	f.requireApplied(deposit)
+	f.requireApplied(f.newGrant(deposit, f.createDepositMix("a", "b", "c")))
+	require.Equal(t, 1, f.countListedDeposits("b"))
+	f.commitDecisions("b", &commitRequest{Sharing: &apiv1.Sharing{Studios: []string{"a", "c"}}})
+	require.Zero(t, f.countListedDeposits("b"))
+}
+
 func TestGrantOutlastsItsLifetimeWithoutSweepsAndThenExpires(t *testing.T) {
 	f, first, deposit := newGrantFixture(t)
 	f.commitDecisions("c", &commitRequest{WithdrawnStyles: []string{""}})

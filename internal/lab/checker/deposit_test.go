@@ -18,8 +18,10 @@ type depositFaults struct {
 	isForOtherMix                                                                                      bool
 	grantedMix                                                                                         uint64
 	// listedCounts are the lengths of the lists that replace one with the whole cohort before the mix.
-	listedCounts   [2]int
-	recipientIndex int
+	listedCounts [2]int
+	// wasSharedWithAll makes the first of those lists replace the consent for all.
+	wasSharedWithAll bool
+	recipientIndex   int
 }
 
 // runDepositMix returns the digest of the deposit that it delivers.
@@ -59,6 +61,9 @@ func (s *script) runDepositMix(faults depositFaults) []byte {
 		cohort = append(cohort, fmt.Sprint("studio-", index))
 	}
 	previous := &apiv1.Sharing{Studios: append([]string{"other"}, cohort...)}
+	if faults.wasSharedWithAll {
+		previous = &apiv1.Sharing{IsSharedWithAll: true}
+	}
 	for _, count := range faults.listedCounts {
 		if next := (&apiv1.Sharing{Studios: cohort[:count]}); count > 0 {
 			advanceClock()
@@ -87,6 +92,9 @@ func TestFaultsInAMixOfDepositsAreFound(t *testing.T) {
 		{}: "", {omitsDeposit: true}: RuleBelowQuorum, {usesOtherStyle: true}: RuleForeignDelta, {averagesFewer: true}: RuleWrongWeights,
 		{isForOtherMix: true, grantedMix: 10}: "", {isForOtherMix: true, grantedMix: 11}: RuleForeignDelta,
 		{listedCounts: [2]int{cohortSize}}: "", {listedCounts: [2]int{1, cohortSize}}: "", {listedCounts: [2]int{cohortSize, 1}}: RuleDisclosure,
+		{wasSharedWithAll: true, listedCounts: [2]int{cohortSize}}:                                          RuleDisclosure,
+		{wasSharedWithAll: true, listedCounts: [2]int{cohortSize}, isForOtherMix: true, grantedMix: 10}:     "",
+		{wasSharedWithAll: true, listedCounts: [2]int{cohortSize - 1}, isForOtherMix: true, grantedMix: 10}: RuleDisclosure,
 		{usesWithdrawnParent: true}: RuleDisclosure,
 		{usesWithdrawn: true}:       RuleDisclosure, {deliversWithdrawn: true}: RuleDisclosure, {recipientIndex: 2}: RuleDisclosure,
 	} {

@@ -272,3 +272,21 @@ func TestCopiesStayBoundedWithoutAUsableDirectory(t *testing.T) {
 	require.Len(t, cache.copies[1], 4)
 	require.Nil(t, cache.spillFile)
 }
+
+func TestEntryIsSentWholeOnceItsCopyMayHaveExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := newTestConnection(t)
+		old := connection.proposeBatch(1)
+		time.Sleep(copyLifetime - time.Minute)
+		require.Greater(t, len(connection.encodeAppend(old)), MinSharedBytes)
+	})
+}
+
+func TestCopiesOutsideMemoryAreBounded(t *testing.T) {
+	cache, data := NewCache(MinSharedBytes, time.Now), make([]byte, 1<<20)
+	for sequence := range uint64(2 * maxLagBytes / len(data)) {
+		binary.LittleEndian.PutUint64(data[8:], sequence)
+		cache.queueCopy(data, &spilledCopy{file: &spillFile{userCount: 2}})
+	}
+	require.Len(t, cache.copies[0], maxLagBytes/len(data))
+}
