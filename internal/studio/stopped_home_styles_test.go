@@ -113,8 +113,9 @@ func TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs(t *testing.T) {
 	for _, side := range []string{"photos", "sketches"} {
 		require.NoError(t, os.Rename(filepath.Join(s.directory, side, "client"), filepath.Join(s.directory, side, "moved")))
 	}
-	_, err := s.owner.openHomeService().DefineStyle(t.Context(), connect.NewRequest(&apiv1.DefineStyleRequest{Name: "client", Subdirectories: []string{"moved"}}))
+	response, err := s.owner.openHomeService().DefineStyle(t.Context(), connect.NewRequest(&apiv1.DefineStyleRequest{Name: "client", Subdirectories: []string{"moved"}}))
 	require.NoError(t, err)
+	require.EqualValues(t, clientPairCount, response.Msg.GetStyles()[0].GetPairCount(), "the log holds the pairs back in a copy that lacks the move")
 	_, err = requester.downloadDeposit(mix)
 	require.NotNil(t, apiv1.FindRefusal(err))
 }

@@ -5,5 +5,8 @@ Found by an independent tester (a model), in an unreleased change.
 - **How it showed.** With the agent off, the owner moved a client's pairs into a subdirectory and ran `studio style add` on it. The command succeeded, and a partner's first mix then drew the client's mark.
 - **Cause.** A stopped home matches photos with its log by path, so it found no pair that a shared style had lost.
 - **Fix.** The command ends all deposits there.
+- **Later.** After the same steps in a standby's copy, the agent deposited the pairs again from its own copy, which lacked the move. If a logged pair has vanished, the command now hashes the
+  style's unknown files for up to 5 s, and assigns the moved ones in the log.
+- **Left.** A pair that it has not hashed by then, or that was also edited, stays shared while the agent's copy has it at its old path.
 - **Cost.** Partners cannot use the other styles until the agent runs again.
 - **Test.** `TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs`.

@@ -154,6 +154,20 @@ func (l *Listing) ListHashedPairs(fingerprints *Fingerprints) map[string]map[uin
 	return idsByStyle
 }
 
+// HashStyle returns the set of the entry IDs of a style's pairs, without those that isSkipped selects or that are unread once isExpired is true.
+func (l *Listing) HashStyle(ctx context.Context, name string, isSkipped func(photoPath string) bool, isExpired func() bool) (map[uint64]bool, error) {
+	unhashed, pairs := UnhashedPairs{fingerprints: DecodeFingerprints(nil)}, []unhashedPair{}
+	if style := l.FindStyle(name); style != nil {
+		for _, files := range style.pairs {
+			if !isSkipped(files[photoSide].path) {
+				pairs = append(pairs, unhashedPair{style: style, files: files})
+			}
+		}
+	}
+	_, err := unhashed.readFiles(ctx, pairs, true, isExpired)
+	return l.ListHashedPairs(unhashed.fingerprints)[name], err
+}
+
 // findEntryID returns 0 unless both digests are cached.
 func (s *Style) findEntryID(files filePair, fingerprints *Fingerprints) uint64 {
 	photo := fingerprints.getFingerprint(s.buildFingerprintKey(files, photoSide))

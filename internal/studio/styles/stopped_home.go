@@ -18,6 +18,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
+// maxStoppedHashDuration bounds the delay of a restriction.
+const maxStoppedHashDuration = 5 * time.Second
+
 // StoppedHome is an open home without an agent.
 type StoppedHome struct {
 	Path string
@@ -27,7 +30,7 @@ type StoppedHome struct {
 	Decisions        *decisions.Log
 }
 
-// DefineStyle is Library.DefineStyle without any hashing. It ends all deposits, because a path does not show which pair
+// DefineStyle is Library.DefineStyle with little hashing. It ends all deposits, because a path does not show which pair
 // has been moved there, and only an agent can tell which styles have learned from it.
 func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths []string) error {
 	config, current := &Config{Records: h.Records, Decisions: h.Decisions}, h.Decisions.GetPolicy()
@@ -70,7 +73,7 @@ func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths
 			delete(definitions, originName)
 		}
 	}
-	var photoPaths []string
+	photoPaths := listMovedPhotos(ctx, listing, name, current.Membership)
 	for _, photoPath := range listing.ListPhotoPaths(name) {
 		photoPaths = append(photoPaths, formatPath(photoPath))
 	}
@@ -80,4 +83,34 @@ func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths
 		Author: author, Summary: "added style " + name, Membership: decision.Restriction,
 		Sharing: policy.ListStyleSharing(nil, decision.WithdrawnStyles...), WithdrawnStyles: policy.ListStyleNames(current.GetStudioSharing()),
 	})
+}
+
+// listMovedPhotos returns the logged paths of the pairs that have been moved into the style since the last scan. The other home's copy
+// may still have them there.
+func listMovedPhotos(ctx context.Context, listing *pairfiles.Listing, name string, state *membership.State) (loggedPaths []string) {
+	isPresent, isLogged, vanishedPaths := map[string]bool{}, map[string]bool{}, map[uint64][]string{}
+	for _, style := range listing.Styles {
+		for _, photoPath := range listing.ListPhotoPaths(style.Name) {
+			isPresent[formatPath(photoPath)] = true
+		}
+	}
+	for _, style := range state.ListLocations() {
+		for id, photoPaths := range style.PathsInUse {
+			for _, photoPath := range photoPaths {
+				if isLogged[photoPath] = true; !isPresent[photoPath] {
+					vanishedPaths[id] = append(vanishedPaths[id], photoPath)
+				}
+			}
+		}
+	}
+	if len(vanishedPaths) == 0 {
+		return nil
+	}
+	startTime := time.Now()
+	hashedIDs, _ := listing.HashStyle(ctx, name, func(photoPath string) bool { return isLogged[formatPath(photoPath)] },
+		func() bool { return time.Since(startTime) > maxStoppedHashDuration }) // It fails only when ctx ends, which must not lose the restriction.
+	for id := range hashedIDs {
+		loggedPaths = append(loggedPaths, vanishedPaths[id]...)
+	}
+	return loggedPaths
 }
