@@ -37,7 +37,10 @@ not marked, the dashes slightly slanted. The sixth lost its dots in the teacher,
 **Failed attempts.** Training the lattice's plane made dots lopsided, at the same mean distance. Three rounds of error reduction for the phases gained nothing, and made crosses worse. Clipping the ripples
 doubled the distance of fine checks.
 
-**Open.** A requester of 2f407166 still draws checks wrongly. If their owner has upgraded, they are not marked, because the owner judges its own release's generator.
+Through real agents, partners drew checks, diamonds and dots rightly at 256 pixels, and checks and dots at 128.
+
+**Open.** At 128 pixels, diamonds with a period of 6 pixels still became a blurred gingham, without a mark.
+A requester of 2f407166 still draws checks wrongly. If their owner has upgraded, they are not marked, because the owner judges its own release's generator.
 
 **Tests.** `TestPartnerGeneratorHoldsChecksInOnePlane`, `TestLatticeHasTheShapeAndSignOfItsPattern`, `TestBothDirectionsOfChecksGetTheSameVariance`, `TestPatternOfAnotherShapeIsVisible` and
 `TestHeldOutErrorOfAWidePatternDoesNotDependOnItsPhase`. `TestLatticeOfCrossesKeepsItsShape` is an expected failure.

@@ -7,7 +7,7 @@ Found by a tester (a model).
 **Cause.** The tone losses are scaled so that blank paper has a loss of 1. Their weight is about 75 for an outline, and 4 for a dark fill. The critic removes the faint beginning of a mark, and `amplifyMeanErrors`,
 which exists to overcome that, had the same low weight.
 
-**Fix.** Its weight is at least 15. It costs no time, and changes no style with less ink than a marker's.
+**Fix.** Its weight is at least 15. It costs no time, and does not change a wash or a charcoal.
 
 | Trainings that are marked `poor` | Before | After |
 |---|---|---|

@@ -90,11 +90,12 @@ func convertInk(destination []float32, inks []uint8) {
 // addToneLosses adds the generator's losses, other than the critic's, to the gradients of fakes.
 func (s *shard) addToneLosses(e example, fakes *nn.Tensor) {
 	tape, targets := s.tape, e.targets
-	interior := s.selectInterior(e.photos)
-	residuals := s.removeWaves(tape.Combine(fakes, 1, s.compensateTargets(targets, fakes, interior), -1))
+	interior := s.selectInterior(e.photos, s.coarseTaps)
+	marked := s.selectMarkedRegion(e.photos, interior)
+	residuals := s.removeWaves(tape.Combine(fakes, 1, s.compensateTargets(targets, fakes, marked), -1))
 	residuals = s.maskRareResiduals(residuals, e)
 	s.amplifyMeanErrors(residuals, e.positions, fakes, interior)
-	residuals = s.widenToneLoss(residuals, interior)
+	residuals = s.widenToneLoss(residuals, marked)
 	tape.AddSquaredError(residuals, nil, pixelWeight*s.toneWeight)
 	blurred := tape.Blur(residuals, s.toneTaps)
 	tape.AddSquaredError(blurred, nil, s.toneWeight)
@@ -104,9 +105,9 @@ func (s *shard) addToneLosses(e example, fakes *nn.Tensor) {
 	}
 }
 
-// selectInterior returns a soft mask of the garments without their outlines.
-func (s *shard) selectInterior(photos *nn.Tensor) *nn.Tensor {
-	coverage := s.tape.Blur(s.tape.SliceChannels(photos, 0, 1), s.coarseTaps)
+// selectInterior returns a soft mask of the garments without their outlines, whose margin grows with the blur of taps.
+func (s *shard) selectInterior(photos *nn.Tensor, taps []float32) *nn.Tensor {
+	coverage := s.tape.Blur(s.tape.SliceChannels(photos, 0, 1), taps)
 	return s.tape.Clamp(s.tape.ApplyAffine(coverage, 5/finder.MaskValue, -4), 0, 1) // 0 up to a coverage of 80%
 }
 

@@ -29,6 +29,16 @@ func (r *run) measureSparseShare() float32 {
 	return float32((1 - r.tracing.share) * computeRamp(r.measureBlankShare(), filledBlankShare, sparseBlankShare))
 }
 
+// selectMarkedRegion returns the mask in which the tone loss must not prefer blank paper to displaced marks. For a sparse periodic
+// pattern, it has half the margin of interior. The slow critic of such a style alone lets dots recede from the outline.
+func (s *shard) selectMarkedRegion(photos, interior *nn.Tensor) *nn.Tensor {
+	const minSparseShare = 0.5
+	if !s.hasHatch || s.sparseShare < minSparseShare {
+		return interior
+	}
+	return s.selectInterior(photos, nn.NewGaussianTaps(edgeCoarseSigma*s.getScale()/2))
+}
+
 // widenToneLoss moves the weight of the tone loss inside the garment to a wider blur, by r.sparseShare, and returns the residuals
 // for the narrow one. Under the narrow blur, blank paper is nearer to sparse marks than other marks of the same density are.
 func (s *shard) widenToneLoss(residuals, interior *nn.Tensor) *nn.Tensor {
