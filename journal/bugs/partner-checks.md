@@ -33,6 +33,7 @@ Crosses and triangles stay wrong, and are marked. Six new patterns on other phot
 not marked, the dashes slightly slanted. The sixth lost its dots in the teacher, and was marked. A new seed of the tester's checks still failed in that run, which led to the 4 sketches and to a looser rule for the second fundamental.
 
 **Cost.** A periodic style's deposit takes 64 more sketches by the teacher, about 0.6 CPU-seconds, and its verdict 24. A requester embeds 6 more sketches per crop of a new style with random strokes, and 3 photos for a lattice.
+In three simultaneous runs on a loaded host, new checks took 114 to 135 ms instead of 91 to 107, a hatch 101 to 128 instead of 91 to 113, and a fineliner the same 60.
 
 **Failed attempts.** Training the lattice's plane made dots lopsided, at the same mean distance. Three rounds of error reduction for the phases gained nothing, and made crosses worse. Clipping the ripples
 doubled the distance of fine checks.
