@@ -15,7 +15,10 @@ func (a *Agent) openMirror() error {
 	if !a.hasTakenOver {
 		return nil
 	}
-	message := fmt.Sprintf("The home %q has taken over as the studio's agent.", a.config.Standby.GetStatus().GetAgentName())
+	message := "This home has taken over as the studio's agent." // A join has ended its name.
+	if name := a.config.Standby.GetStatus().GetAgentName(); name != "" {
+		message = fmt.Sprintf("The home %q has taken over as the studio's agent.", name)
+	}
 	if err := a.detector.StoreEvent("takeover", message); err != nil {
 		return err
 	}

@@ -65,3 +65,14 @@ func TestCutOffAgentRepeatsNoEventAndStoresNoCorrection(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, response.Header().Get(agentclient.CutOffHeader))
 }
+
+func TestTakeoverOfAHomeWithoutAStandbyNamesNoHome(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	require.NoError(t, mirror.MarkPromotion(studio.config.Home))
+	startAgents(studio)
+	(&testHome{testStudio: studio}).waitForEvent("takeover", 0)
+	for _, event := range callAgent(studio, studio.api.ListEvents, &apiv1.ListEventsRequest{}).GetEvents() {
+		require.NotContains(t, event.GetMessage(), `""`)
+	}
+}

@@ -8,4 +8,5 @@ A tester (a model) read the first two in the code, and saw the third once. Each 
 | The hook never got the events that a cut-off agent brought back. | They kept their numbers, which the successor's hook had passed. | An event that the other home's hook has not received gets the next number. | `TestMergedEventThatAwaitsAHookFollowsTheSuccessorsEvents` |
 | After the store's write-ahead log was truncated, new events had the numbers of lost ones, so a reader skipped them. | Such a log looks complete, and had the only copy of the counter. | `state/event-sequence-v1` has a copy. It costs one unsynced write per batch of events. | `TestSequenceNumbersIncreaseAfterTheStoreHasLostSyncedEvents` |
 
-Two merged events of the same kind and mix, or the same text, count as one, like an event that the successor has reported again.
+The second fix at first let a renumbered event hide the next one of the same kind and mix, as if the successor had reported that again. A reviewer (a model)
+found that. Within one merge, only events with the same text now count as one: `TestMergedEventsOfOneKindAndMixDoNotHideEachOther`.

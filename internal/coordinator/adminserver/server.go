@@ -75,11 +75,11 @@ func (s *Server) Register(mux *http.ServeMux) {
 	mux.Handle(path, handler)
 	mux.Handle(apiv1connect.AdminServiceGetBackupProcedure, limitWriteTime(handler, backupWriteTimeout))
 	_, handler = apiv1connect.NewIdentityServiceHandler(s, connect.WithReadMaxBytes(maxIdentityRequestBytes))
-	handler = limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes))
+	handler = limitCallRate(limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes)))
 	mux.Handle(apiv1connect.IdentityServiceEnrollProcedure, s.requireRole(handler, pki.RoleInvitation))
 	mux.Handle(apiv1connect.IdentityServiceRenewCertificateProcedure, s.requireRole(handler, pki.RoleRenewal))
 	path, handler = apiv1connect.NewGenerationServiceHandler(s, connect.WithReadMaxBytes(maxIdentityRequestBytes))
-	mux.Handle(path, s.requireRole(limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes)), pki.RoleStudio))
+	mux.Handle(path, s.requireRole(limitCallRate(limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes))), pki.RoleStudio))
 	for pattern, handler := range map[string]http.Handler{
 		"GET /metrics": promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}),
 		"GET /healthz": http.HandlerFunc(serveHealth),

@@ -176,6 +176,7 @@ func (t *transaction) recordHomeRemoval(owner *studio, remainingKey, removedKey 
 	t.recordKeyEvent(apiv1.AuditAction_AUDIT_ACTION_REMOVE_STANDBY, owner, removedKey)
 	if t.HasLevel5() {
 		owner.RemovedHomeKeys = UniteRemovedHomeKeys(owner.RemovedHomeKeys, [][]byte{removedKey})
+		t.assignEndedKeyNumber(owner) // Each home has the studio's generators.
 	}
 	if !bytes.Equal(remainingKey, owner.Studio.KeyFingerprint) {
 		owner.Studio.KeyFingerprint = remainingKey

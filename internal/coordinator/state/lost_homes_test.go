@@ -111,3 +111,26 @@ func TestRecoveryListsAHolderWhoseJoinIsLost(t *testing.T) {
 	require.Equal(t, []string{"invited", "unknown"}, listed.Holders)
 	f.requireApplied(newInvite("unknown", "second invitation"))
 }
+
+func TestRemovalOfEitherHomeEndsAKeyFromLevel5(t *testing.T) {
+	for _, removesFirstHome := range []bool{false, true} {
+		for level, expectedCount := range map[uint32]uint64{4: 0, 5: 1} {
+			f := newLeaseFixture(t)
+			if level == 5 {
+				f.requireApplied(newRaiseLevel(5))
+			}
+			remaining, instance := f.laptop, uint64(1)
+			if removesFirstHome {
+				remaining, instance = f.desk, 2
+				f.requireApplied(f.newUpdate(f.laptop, 1, apiv1.LeaseAction_LEASE_ACTION_RELEASE))
+				f.requireApplied(f.newUpdate(f.desk, 0, apiv1.LeaseAction_LEASE_ACTION_TAKE_OVER))
+				f.requireApplied(f.newUpdate(f.desk, instance, apiv1.LeaseAction_LEASE_ACTION_ACQUIRE))
+			}
+			f.requireApplied(f.newUpdate(remaining, instance, removeAction))
+			f.reloadMachine()
+			listed := new(apiv1.ListRevokedHoldersResponse)
+			require.NoError(t, f.machine.ListRevokedHolders(f.store, "b", 0, listed))
+			require.Equal(t, expectedCount, listed.EndedKeyCount)
+		}
+	}
+}

@@ -106,6 +106,8 @@ type Engine struct {
 	// transfers bounds the one-time trainings whose pairs or results are in the agent's memory on their way to or from a worker, and
 	// fallbacks the files that the agent decodes without a slot of its own, because their worker has failed.
 	transfers, fallbacks *semaphore.Weighted
+	// bodyBudget is that of queueLargeBodies, for the local API and the worker port together.
+	bodyBudget *semaphore.Weighted
 	// trainerCallTimes maps the key fingerprint of a worker to the time.Time of the last trainer call that it has relayed.
 	trainerCallTimes sync.Map
 	// modelMutex orders the changes of the enabled models.
@@ -122,7 +124,7 @@ func Open(config Config) (*Engine, error) {
 	engine := &Engine{
 		catalog: models, dispatcher: newDispatcher(config.ReportBacklog), config: config, logger: config.Logger,
 		changeTrigger: make(chan struct{}, 1), runOnThread: executor.NewThreadRunner(shutdown),
-		transfers: semaphore.NewWeighted(maxTransferCount), fallbacks: semaphore.NewWeighted(1),
+		transfers: semaphore.NewWeighted(maxTransferCount), fallbacks: semaphore.NewWeighted(1), bodyBudget: semaphore.NewWeighted(bodyBudgetBytes),
 		failures: failureSet{
 			messages: map[*scheduler.Job]string{}, messagesByMix: map[uint64]string{}, hasModelSucceeded: map[string]bool{},
 		},

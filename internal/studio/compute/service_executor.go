@@ -43,9 +43,10 @@ type executorService struct{ *Engine }
 // NewExecutorHandler returns a handler that must be wrapped in authentication.
 func (e *Engine) NewExecutorHandler() (path string, handler http.Handler) {
 	// Weights do not compress, and loopback and a LAN are faster than gzip.
-	return apiv1connect.NewExecutorServiceHandler(executorService{e},
+	path, handler = apiv1connect.NewExecutorServiceHandler(executorService{e},
 		connect.WithReadMaxBytes(maxResultBytes), connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(rpc.RefusalEncoder{}), rpc.WithBoundedDecoding())
+	return path, queueLargeBodies(e.bodyBudget, handler)
 }
 
 // getHolder returns the caller, without its queue.

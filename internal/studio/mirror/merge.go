@@ -230,6 +230,9 @@ func (m *merger) mergeState() error {
 		retention.HookPosition, err = store.DecodeHookPosition(item.GetValue())
 		return err
 	})
+	if err == nil {
+		retention.StartSequence, err = m.config.Store.GetEventSequence()
+	}
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror/mirrorpb"
 )
 
@@ -35,12 +37,14 @@ type stream struct {
 	flush    func() error
 	pin      Pin
 	buffered *bufio.Reader
+	// maxDecodedBytes bounds the memory of a decoded message. An empty item takes 64 times its encoding.
+	maxDecodedBytes int
 	// waitStartTime is nil unless a transfer is in progress.
 	waitStartTime atomic.Pointer[time.Time]
 }
 
 func newStream(input io.Reader, output io.Writer, flush func() error, pin Pin) *stream {
-	s := &stream{input: input, output: output, flush: flush, pin: pin}
+	s := &stream{input: input, output: output, flush: flush, pin: pin, maxDecodedBytes: maxMessageBytes}
 	s.buffered = bufio.NewReaderSize(s, progressBytes)
 	return s
 }
@@ -79,6 +83,24 @@ func (s *stream) sendMessage(message proto.Message) error {
 	return s.flush()
 }
 
+// decodeMessage reads one size-delimited message.
+func (s *stream) decodeMessage(message proto.Message) error {
+	sizeBytes, err := binary.ReadUvarint(s.buffered)
+	if err != nil {
+		return err
+	} else if sizeBytes > maxMessageBytes {
+		return fmt.Errorf("a message has %d bytes, expected at most %d", sizeBytes, maxMessageBytes)
+	}
+	encoded := make([]byte, sizeBytes)
+	if _, err := io.ReadFull(s.buffered, encoded); err != nil {
+		return err
+	}
+	if decodedBytes := rpc.EstimateDecodedBytes(encoded, message.ProtoReflect().Descriptor(), 0); decodedBytes > s.maxDecodedBytes {
+		return fmt.Errorf("a message of %d bytes would take %d in memory, expected at most %d", sizeBytes, decodedBytes, s.maxDecodedBytes)
+	}
+	return proto.Unmarshal(encoded, message)
+}
+
 // receiveMessage refuses a message of another protocol or generation. A home must report to a new generation before the other one
 // gives it records, and a home that has reported must not take those of one that has not.
 func (s *stream) receiveMessage(message interface {
@@ -87,7 +109,7 @@ func (s *stream) receiveMessage(message interface {
 },
 ) error {
 	defer s.waitStartTime.Store(nil)
-	if err := (protodelim.UnmarshalOptions{MaxSize: maxMessageBytes}).UnmarshalFrom(s.buffered, message); err != nil {
+	if err := s.decodeMessage(message); err != nil {
 		return fmt.Errorf("the connection to the studio's other home has ended: %w", err)
 	}
 	switch own, other := s.buildHeader(), message.GetHeader(); {

@@ -109,6 +109,9 @@ func (t Table[T]) ListInWriteOrder(reader Reader) (values []T, err error) {
 	return values, err
 }
 
+// CountKeys returns the number of values and tombstones.
+func (t Table[T]) CountKeys(reader Reader) int { return len(reader.copyTable(t.name)) }
+
 // IsUnknown reports whether key has neither a value nor a tombstone.
 func (t Table[T]) IsUnknown(reader Reader, key string) bool {
 	return reader.getRecord(t.name, key).Table == ""

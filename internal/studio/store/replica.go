@@ -124,6 +124,8 @@ type Retention struct {
 	OmittedEventKinds []string
 	// HookPosition is the result of DecodeHookPosition for the other home.
 	HookPosition uint64
+	// StartSequence is this store's event sequence before the merge. A later event may be a renumbered one of the other home.
+	StartSequence uint64
 }
 
 // FormatHookKey returns the key of the hook's state.
@@ -168,7 +170,8 @@ func (e *Events) mergeEvent(stored *storepb.Event, retention Retention) error {
 	defer e.eventMutex.Unlock()
 	event := stored.GetEvent()
 	isRepetition := func(later *apiv1.StudioEvent) bool {
-		return later.GetKind() == event.GetKind() && later.GetMix() == event.GetMix() && (event.GetMix() != 0 || later.GetMessage() == event.GetMessage())
+		mayDifferInMessage := event.GetMix() != 0 && later.GetSequence() <= retention.StartSequence
+		return later.GetKind() == event.GetKind() && later.GetMix() == event.GetMix() && (mayDifferInMessage || later.GetMessage() == event.GetMessage())
 	}
 	isOmitted, laterCount := stored.GetRecord() != nil, 0
 	err := visitMessages(e.database, keyRange{lower: makeEventKey(stored), upper: []byte{prefixEvent + 1}}, func(later *storepb.Event) error {

@@ -82,7 +82,7 @@ func (s *Store) commitFile(accountID string, file *apiv1.WorkspaceFile, uploadPa
 	defer s.mutex.Unlock()
 	index, err := s.GetWorkspace(accountID)
 	if err == nil && !slices.ContainsFunc(index.GetFiles(), func(other *apiv1.WorkspaceFile) bool { return other.GetId() == file.GetId() }) {
-		err = checkQuota(index, file.GetSizeBytes())
+		err = cmp.Or(checkQuota(index, file.GetSizeBytes()), checkKeyCount(s, GetFileTable(accountID), file.GetId()))
 	}
 	if err != nil {
 		return err

@@ -33,6 +33,7 @@ const (
 	DefaultQuotaBytes = 2 << 30
 	// maxItemCount bounds the files, and the blends, of a workspace, which each change returns whole.
 	maxItemCount        = 1000
+	defaultMaxKeyCount  = 100_000
 	directoryName       = "workspaces"
 	uploadDirectoryName = "uploads"
 )
@@ -63,6 +64,8 @@ type Store struct {
 	records    *records.Store
 	quotaBytes uint64
 	logger     *slog.Logger
+	// maxKeyCount bounds the keys of each of an account's tables, with the tombstones, which are never deleted.
+	maxKeyCount int
 	// readBudget bounds the bytes of the files that are in memory.
 	readBudget *semaphore.Weighted
 	// mutex orders the changes of the tables and of the files' presence.
@@ -72,7 +75,10 @@ type Store struct {
 // Open returns the workspaces of home, whose records are in tables. It completes the removals that a crash has interrupted or a
 // restore has added.
 func Open(home string, tables *records.Store, quotaBytes uint64, logger *slog.Logger) (*Store, error) {
-	store := &Store{home: home, records: tables, quotaBytes: quotaBytes, logger: logger, readBudget: semaphore.NewWeighted(2 * MaxFileBytes)}
+	store := &Store{
+		home: home, records: tables, quotaBytes: quotaBytes, logger: logger, maxKeyCount: defaultMaxKeyCount,
+		readBudget: semaphore.NewWeighted(2 * MaxFileBytes),
+	}
 	accountIDs, err := ListAccountIDs(home)
 	for _, accountID := range accountIDs {
 		if err := store.reconcileDirectory(accountID); err != nil {
@@ -159,6 +165,9 @@ func (s *Store) SaveBlend(accountID string, blend *apiv1.SavedBlend) (*apiv1.Wor
 		return nil, err
 	}
 	table, key := GetBlendTable(accountID), FormatBlendKey(blend)
+	if err := checkKeyCount(s, table, key); err != nil {
+		return nil, err
+	}
 	others := slices.DeleteFunc(index.GetBlends(), func(other *apiv1.SavedBlend) bool { return FormatBlendKey(other) == key })
 	err = s.records.Update(func(batch *records.Batch) error {
 		if len(blend.GetWeights()) == 0 {
@@ -179,6 +188,15 @@ func (s *Store) SaveBlend(accountID string, blend *apiv1.SavedBlend) (*apiv1.Wor
 		return nil, err
 	}
 	return s.GetWorkspace(accountID)
+}
+
+// checkKeyCount refuses a new key for a table that has store.maxKeyCount.
+func checkKeyCount[Value any](store *Store, table records.Table[Value], key string) error {
+	if table.IsUnknown(store.records, key) && table.CountKeys(store.records) >= store.maxKeyCount {
+		return newQuotaError("your account has stored %d items of this kind, with the removed ones, which is the limit; "+
+			"ask an owner for another account", store.maxKeyCount)
+	}
+	return nil
 }
 
 func newQuotaError(format string, arguments ...any) error {

@@ -155,3 +155,26 @@ func TestRepeatedUploadSupersedesAnotherHomesEarlierRemoval(t *testing.T) {
 	_, err = store.FindPath("maria", id)
 	require.NoError(t, err)
 }
+
+func TestRemovedItemsOfAnAccountAreBounded(t *testing.T) {
+	store, err := Open(t.TempDir(), records.NewInMemory(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	store.maxKeyCount = 2
+	for index, name := range []string{"first", "second", "first", "third"} {
+		_, blendErr := store.SaveBlend("maria", &apiv1.SavedBlend{Name: name})
+		id, fileErr := addTestPhoto(t, store, name)
+		if index == 3 {
+			require.ErrorContains(t, blendErr, "which is the limit")
+			require.ErrorContains(t, fileErr, "which is the limit")
+			break
+		}
+		_, err := store.RemoveFiles("maria", []string{id})
+		require.NoError(t, errors.Join(blendErr, fileErr, err))
+	}
+	require.Equal(t, 2, GetBlendTable("maria").CountKeys(store.records))
+	_, err = store.RemoveFiles("maria", []string{strings.Repeat("0", 32)})
+	require.NoError(t, err)
+	require.Equal(t, 2, GetFileTable("maria").CountKeys(store.records))
+	_, err = store.SaveBlend("lena", &apiv1.SavedBlend{Name: "third"})
+	require.NoError(t, err)
+}
