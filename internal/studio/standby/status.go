@@ -16,6 +16,9 @@ const restartTimeout = 12 * time.Second
 
 const promotionAdvice = "if that home is lost, run `sketchmix studio standby promote` in this one"
 
+const promotedCopyExplanation = "a copy of this home has taken its place, and two homes with one key do not merge; to merge this one, " +
+	"leave it running, and stop that copy while the studio's other home is in sync; if the copy is lost, run `sketchmix studio standby promote` here"
+
 const lostChangeExplanation = "a restore or a recovery of the coordinator has lost the addition or removal of this studio's standby, which " +
 	"this home repeats once the administrator has upgraded every node"
 
@@ -69,6 +72,8 @@ func (h *Home) ExplainMissingAgent(ctx context.Context) string {
 	} else if h.getLeaseError() != nil && h.GetRole() == RoleStandby && h.getFile().Report.GetIsHolder() {
 		return "this home is a copy or a backup of a studio with a standby, so it acts only with the coordinator, which does not answer " +
 			"or refuses its key; if both homes are lost, run `sketchmix studio join` with a new invitation"
+	} else if h.isReplacedByCopy(h.getFile().Lease) {
+		return promotedCopyExplanation
 	} else if !h.isHolderOff() {
 		return ""
 	}
@@ -81,6 +86,13 @@ func (h *Home) ExplainMissingAgent(ctx context.Context) string {
 		return ""
 	}
 	return h.explainStandby(lease, nil)
+}
+
+// isReplacedByCopy reports whether this directory has been a home, and another directory with its key holds lease. It is false while a
+// synchronized standby is about to take over.
+func (h *Home) isReplacedByCopy(lease *apiv1.AgentLease) bool {
+	return !lease.GetAwaitsReports() && (!lease.GetIsExpired() || !lease.GetIsSynchronized()) && h.getFile().DirectoryID == h.directoryID &&
+		lease.FindHome(h.keyFingerprint) == int(lease.GetHolderIndex()) && lease.GetHolder().GetDirectoryId() != h.directoryID
 }
 
 func (h *Home) isHolderOff() bool {
@@ -114,6 +126,8 @@ func (h *Home) explainStandby(lease *apiv1.AgentLease, err error) string {
 		return "the standby cannot reach the coordinator, without which it cannot take over"
 	case lease.AwaitsReports && h.getFile().DirectoryID == h.directoryID:
 		return explainMissingReport(h.GetPeer())
+	case h.isReplacedByCopy(lease):
+		return promotedCopyExplanation
 	case lease.AwaitsReports, lease.FindHome(h.keyFingerprint) == int(lease.HolderIndex):
 		return "this home is a copy or a backup, and waits for its original; " + promotionAdvice
 	case lease.IsExpired && !isComplete(lease, h.describeSelf()):
