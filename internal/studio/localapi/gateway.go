@@ -50,6 +50,8 @@ type Gateway struct {
 	endpoints
 	tokens *account.ProcessTokens
 	server *http.Server
+	// cancelRequests also ends those with an unread body, for which the server does not notice a closed connection.
+	cancelRequests context.CancelFunc
 	// getKeyDigest returns the SHA-256 of the latest LAN key, in hexadecimal. A home's standby has the same.
 	getKeyDigest func() string
 	// startOnce defers the first connection to the first backend, for which a client waits in the kernel's queue.
@@ -103,8 +105,11 @@ func NewGateway(config GatewayConfig) *Gateway {
 			page.ServeHTTP(writer, request)
 		}
 	})
+	ctx, cancel := context.WithCancel(context.Background())
+	g.cancelRequests = cancel
 	g.server = &http.Server{
-		Handler: g.requireStudioOrigin(endIdleTransfers(mux)), ReadHeaderTimeout: transferIdleTimeout, IdleTimeout: 2 * time.Minute,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		Handler:     g.requireStudioOrigin(endIdleTransfers(mux)), ReadHeaderTimeout: transferIdleTimeout, IdleTimeout: 2 * time.Minute,
 		// A browser ends its first handshakes with an alert until its user accepts the certificate.
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
@@ -163,6 +168,7 @@ func (g *Gateway) Close() {
 		_ = os.Remove(path) // A stale file gives a command a connection error.
 	}
 	_ = g.server.Close()
+	g.cancelRequests()
 	for _, listener := range g.listeners {
 		_ = listener.Close()
 	}
