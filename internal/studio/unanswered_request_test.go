@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,25 +18,24 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
-// gatedListener holds the writes of its connections while gate is locked.
+// gatedListener calls waitForGate before each write of its connections.
 type gatedListener struct {
 	net.Listener
-	gate *sync.RWMutex
+	waitForGate func()
 }
 
 type gatedConn struct {
 	net.Conn
-	gate *sync.RWMutex
+	waitForGate func()
 }
 
 func (l gatedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return gatedConn{conn, l.gate}, err
+	return &gatedConn{conn, l.waitForGate}, err
 }
 
 func (c gatedConn) Write(data []byte) (int, error) {
-	c.gate.RLock()
-	defer c.gate.RUnlock()
+	c.waitForGate()
 	return c.Conn.Write(data)
 }
 
@@ -49,9 +49,17 @@ func TestRepetitionAfterARestartReturnsTheUnansweredMix(t *testing.T) {
 
 func checkRepetition(t *testing.T, name string, isRestarted bool) {
 	_, studios := enrollLearningStudios(t, 2)
-	requester, downlink := studios[0], new(sync.RWMutex)
+	requester, opened := studios[0], make(chan struct{})
+	var isRequested atomic.Bool
 	proxy := httptest.NewUnstartedServer(new(countingProxy))
-	proxy.Listener = gatedListener{proxy.Listener, downlink}
+	proxy.Listener = gatedListener{proxy.Listener, func() {
+		// The gate closes only with the commit, because a client that has heard nothing for its silence timeout sends no request.
+		if isRequested.Load() {
+			if listed, err := studios[1].agent.client.ListMixes(requester.ctx, 0); len(listed) > 0 || err != nil {
+				<-opened
+			}
+		}
+	}}
 	proxy.Start()
 	t.Cleanup(proxy.Close)
 	requester.config.ProxyURL = proxy.URL
@@ -63,8 +71,11 @@ func checkRepetition(t *testing.T, name string, isRestarted bool) {
 		request.Weights = []*apiv1.StudioWeight{{Studio: "a", Weight: 1}, {Studio: "b", Weight: 1}}
 	}
 
-	downlink.Lock()
-	openDownlink := sync.OnceFunc(downlink.Unlock)
+	isRequested.Store(true)
+	openDownlink := sync.OnceFunc(func() {
+		isRequested.Store(false)
+		close(opened)
+	})
 	defer openDownlink()
 	ctx, cancel := context.WithCancel(requester.ctx)
 	var caller sync.WaitGroup

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"os"
@@ -49,6 +50,9 @@ func TestRunningWorkerRefusesARemovedHome(t *testing.T) {
 		defer transport.CloseIdleConnections()
 		request, _ := http.NewRequestWithContext(ctx, http.MethodHead, "https://agent/", nil)
 		response, err := transport.RoundTrip(request)
+		for errors.Is(err, context.DeadlineExceeded) { // dialTimeout has expired on a stalled host, which neither accepts nor refuses a key.
+			response, err = transport.RoundTrip(request)
+		}
 		if err != nil {
 			return err
 		}
