@@ -38,6 +38,8 @@ IDs: K14, K15, K16. They were recorded by the project's developers (models).
   After 12 s of downtime it took 105 s. Fetching the entries from another follower was not built, because it needs a new exchange and concurrent reads of the log.
 - **Cost.** Up to 2 GiB of temporary disk space while a node lags. A follower without it, or of an earlier release, now gets references that fail, each for 1 s, up to twice a minute.
   The first of three runs had a gap of 1.6 s in the acknowledgements, on a host with a load average near 50. Its cause is unknown. The others had 0.16 and 0.27 s, and the old build 0.16 s.
+  A tester's (a model's) three runs without a further fault had 0.92, 0.22 and 0.37 s. A probe on that host saw single syncs of up to 0.9 s at other times, so its disk may be the cause.
+  A kill of the lagging node or of the leader, and a pause, while the files were in use, left no file and no wrong version. A full disk was not tried.
 - **What remains.** The link must carry the uploads of the leader's own clients, of which no other node sends a copy. After an election, the new leader sends the backlog whole.
 - **Tests.** `TestFollowerThatLagsBeyondItsMemoryGetsReferences` replaces the expected failure. `TestEntriesThatAnUnreachablePeerHasMissedAreSentWhole`, `TestDamagedSpilledCopyCountsAsMissing` and
   `TestCopiesStayBoundedWithoutAUsableDirectory` cover the rest.

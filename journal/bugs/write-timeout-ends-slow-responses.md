@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) that read [that fix](unread-streams-have-no-common-limit.md), on real processes.
 
-**How it showed.** The Go client made 40 concurrent calls of `GetModel` over 160 kbit/s. Six failed with `INTERNAL_ERROR`. With b98bf908, all succeeded.
+**How it showed.** The Go client made 40 concurrent calls of `GetModel` over 160 kbit/s. In two runs, 6 and 3 failed with `INTERNAL_ERROR`. With b98bf908, all succeeded.
 
 **Cause.** Each response had to take 64 KiB in 2 minutes, however many shared the link.
 
