@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
+
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -23,19 +25,11 @@ func identifyDirectory(home string) (uint64, error) {
 		return directoryID, nil
 	}
 	path := getDirectoryIDPath(home)
-	if isStampRestored(home) {
-		if err := atomicfile.RemoveAll(path); err != nil {
-			return 0, err
-		} else if err := atomicfile.RemoveAll(getStampPath(home)); err != nil {
+	isRestored := isStampRestored(home) // It precedes the Stat, because a renewal removes the stamp after the file.
+	if _, err := os.Stat(path); isRestored || err != nil {
+		if err := renewDirectoryFile(home, path); err != nil {
 			return 0, err
 		}
-	}
-	_, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = cmp.Or(atomicfile.CreateDirectory(filepath.Dir(path), 0o700), atomicfile.WriteFile(path, nil))
-	}
-	if err != nil {
-		return 0, err
 	}
 	fileID, err := computeFileID(home)
 	return resolveAlias(home, fileID), err
@@ -46,4 +40,25 @@ func computeFileID(home string) (uint64, error) {
 	digest := fnv.New64a()
 	_, _ = digest.Write([]byte(attributes)) // It never fails.
 	return digest.Sum64() | 1, err
+}
+
+// renewDirectoryFile creates the file at path if it is missing or outdated. It locks, because a command can run beside the home's process.
+func renewDirectoryFile(home, path string) error {
+	lock := flock.New(path + ".lock")
+	if err := cmp.Or(atomicfile.CreateDirectory(filepath.Dir(path), 0o700), lock.Lock()); err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	defer lock.Close()
+	if isStampRestored(home) {
+		if err := atomicfile.RemoveAll(path); err != nil {
+			return err
+		} else if err := atomicfile.RemoveAll(getStampPath(home)); err != nil {
+			return err
+		}
+	}
+	_, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return atomicfile.WriteFile(path, nil)
+	}
+	return err
 }
