@@ -26,11 +26,12 @@ func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
 		if index < apiv1.MaxCommitIDCount {
 			request.Ids = append(request.Ids, record.GetId())
 		}
-		request.WithdrawnStyles = append(request.WithdrawnStyles, record.GetWithdrawnStyles()...)
+		withdrawnStyles := record.GetWithdrawnStyles()
 		if record.GetIsPause() || (forbidsOfflineUse(record) && record.GetOfflineUse().Style == nil && len(record.GetAwaitedIds()) == 0) {
 			// It also concerns the styles that its author did not know.
-			request.WithdrawnStyles = append(request.WithdrawnStyles, ListStyleNames(p.Point.GetSharing())...)
+			withdrawnStyles = slices.Concat(withdrawnStyles, ListStyleNames(p.Point.GetSharing()))
 		}
+		request.WithdrawnStyles = append(request.WithdrawnStyles, p.omitOnlineOnlyStyles(record, withdrawnStyles)...)
 	}
 	if slices.ContainsFunc(p.uncommitted, func(record *policypb.Record) bool { return len(record.GetMembership().GetAssignments()) > 0 }) {
 		// A record does not name a style that has lost a pair if its author takes that style for private.
