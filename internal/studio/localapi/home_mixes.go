@@ -5,6 +5,7 @@ package localapi
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,13 +45,22 @@ func (h Home) findForeignMix(ctx context.Context, selector string) (*apiv1.Mix, 
 	return mix, nil
 }
 
+// deferResponse precedes the display of mix. A veto needs no free disk space, so it does not fail.
+func (h Home) deferResponse(mix *apiv1.Mix) {
+	if err := mixes.DeferResponse(h.Records, mix); err != nil {
+		slog.Warn("cannot store the state of a mix, so the agent shows an earlier one until it connects", "mix", mix.GetSpec().GetNumber(), "error", err)
+	}
+}
+
 // VetoMix reports a veto as confirmed only once the coordinator has dropped the studio, because it serves the deposit until then.
 func (h homeService) VetoMix(ctx context.Context, request *selectorRequest) (response *localMixResponse, _ error) {
 	err := h.openHome(ctx, func(home Home) error {
 		mix, err := home.findForeignMix(ctx, request.Msg.GetMix())
 		if err != nil {
 			return err
-		} else if mix.GetStatus().GetState().IsFinal() {
+		}
+		defer func() { home.deferResponse(mix) }()
+		if mix.GetStatus().GetState().IsFinal() {
 			return newMixEndedError(mix)
 		}
 		veto, drop := mixes.BuildVeto(account.OwnerName, home.GetPolicy().Studio, mix.GetSpec())
@@ -63,16 +73,17 @@ func (h homeService) VetoMix(ctx context.Context, request *selectorRequest) (res
 		if err := home.Restrict(veto); err != nil {
 			return err
 		}
-		var dropped *apiv1.Mix
 		var dropErr error
 		if !needsAgent {
 			dropCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 			defer cancel()
+			var dropped *apiv1.Mix
 			dropped, dropErr = home.Client.DropMembers(dropCtx, drop)
+			mix = cmp.Or(dropped, mix)
 		}
 		result, err := synchronizeHome(ctx, home)
 		result.isConfirmed = result.isConfirmed && dropErr == nil && !needsAgent
-		response = connect.NewResponse(&apiv1.LocalMix{Mix: cmp.Or(dropped, mix), IsVetoed: true, Explanation: "The studio’s owner has vetoed it."})
+		response = connect.NewResponse(&apiv1.LocalMix{Mix: mix, IsVetoed: true, Explanation: "The studio’s owner has vetoed it."})
 		response.Header().Set(agentclient.ConfirmedHeader, result.formatHeader())
 		if err == nil && apiv1.FindRefusal(dropErr).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED {
 			return dropErr

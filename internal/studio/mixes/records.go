@@ -54,19 +54,27 @@ func (r *Runner) loadLiveMixes() error {
 func (r *Runner) RecordResponse(mix *apiv1.Mix) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	changed, err := r.recordResponseLocked(mix)
+	if changed != nil {
+		changed.reconcileWorkLocked()
+	}
+	return err
+}
+
+// recordResponseLocked returns the live mix whose status it has replaced, or nil.
+func (r *Runner) recordResponseLocked(mix *apiv1.Mix) (*liveMix, error) {
 	live, err := r.trackMixLocked(mix)
 	if live == nil || err != nil {
-		return err
+		return nil, err
 	}
 	// Two statuses of one version have no known order. A newer version is stored, because the caller may show it.
 	status := mix.GetStatus()
 	if status.GetVersion() <= live.getStatus().GetVersion() {
 		if status = mergeDrops(live.getStatus(), status); status == live.getStatus() {
-			return nil
+			return nil, nil //nolint:nilnil // Nothing has changed.
 		}
 	}
-	defer live.reconcileWorkLocked()
-	return live.saveStatus(status)
+	return live, live.saveStatus(status)
 }
 
 // mergeDrops returns status, or a copy of it with the further drops of other. A drop is permanent, whichever status is newer.
@@ -121,6 +129,7 @@ func (r *Runner) trackMixLocked(latest *apiv1.Mix) (*liveMix, error) {
 	} else if err := r.applyPendingRequest(record, latest.GetSpec()); err != nil {
 		return nil, err
 	}
+	record.IsVetoed = record.GetIsVetoed() || r.getPolicy().DecideMix(latest.GetSpec()).Refusal == reasonVetoed
 	if mix == nil && !IsLocal(latest.GetSpec()) {
 		r.countUnlistedMixLocked()
 	}

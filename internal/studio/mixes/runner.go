@@ -124,7 +124,10 @@ func Open(config Config) (*Runner, error) {
 	if err := runner.loadLiveMixes(); err != nil {
 		return nil, err
 	}
-	return runner, runner.rewindListCursor()
+	if err := runner.rewindListCursor(); err != nil {
+		return nil, err
+	}
+	return runner, runner.recordDeferredResponses()
 }
 
 // Run holds the session to the coordinator until ctx ends.
