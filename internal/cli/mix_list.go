@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 // mixQuery holds the flags that `mix list` and `studio mixes` share.
@@ -32,7 +33,11 @@ func (q *mixQuery) listMixes(call agentCall) (*connect.Response[apiv1.ListLocalM
 		}
 		q.request.States = append(q.request.States, state)
 	}
-	return call.agent.ListMixes(call.ctx, connect.NewRequest(&q.request))
+	response, err := call.agent.ListMixes(call.ctx, connect.NewRequest(&q.request))
+	if err == nil && response.Header().Get(agentclient.OmittedMixCountHeader) != "" {
+		call.printNotice("Warning: the list lacks the unfinished mixes, because the agent reaches neither its standby nor the coordinator.")
+	}
+	return response, err
 }
 
 func newMixListCommand() *cobra.Command {

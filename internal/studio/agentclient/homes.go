@@ -29,6 +29,8 @@ const (
 	AgentOffHeader = "Sketchmix-Agent-Off"
 	// CutOffHeader marks the answer to a read from an agent that may have a successor.
 	CutOffHeader = "Sketchmix-Cut-Off"
+	// OmittedMixCountHeader has the number of mixes that such an agent has left out of a list, because its state of them may be wrong.
+	OmittedMixCountHeader = "Sketchmix-Omitted-Mix-Count"
 	// ProbePath answers an account's POST request with the status 200 while the home acts as the agent, or reaches it.
 	ProbePath = "/agent-probe"
 	// HomeServicePrefix precedes the path of a restriction that a standby stores in its own home, because it reaches no agent.

@@ -24,16 +24,7 @@ func buildResponse[T any](message *T, err error) (*connect.Response[T], error) {
 	return connect.NewResponse(message), nil
 }
 
-// syncBeforeShowing makes the versions in message durable if it is a view of mixes.
-func (s *Server) syncBeforeShowing(message any) error {
-	switch message.(type) {
-	case *apiv1.LocalMix, *apiv1.ListLocalMixesResponse, *apiv1.ListUsesResponse, *apiv1.SetLocalSharingResponse:
-		return s.mixes.SyncProgress()
-	}
-	return nil
-}
-
-// interceptor applies syncBeforeShowing and confirmResponse to every response of the local API, and encodeError to every error. A call whose
+// interceptor applies confirmAnswer to every response of the local API, and encodeError to every error. A call whose
 // token has ended gets no response but that error.
 type interceptor struct{ server *Server }
 
@@ -54,10 +45,12 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			encoded, _ := errors.AsType[*connect.Error](encodeError(err))
 			encoded.Meta().Set(agentclient.NotActingHeader, agentclient.NotExecuted)
 			return nil, encoded
-		} else if err == nil {
-			err = i.server.syncBeforeShowing(response.Any())
 		}
-		return response, encodeError(cmp.Or(findTokenError(ctx), i.server.confirmResponse(ctx, request.Spec().Procedure), err))
+		var message any
+		if err == nil {
+			message = response.Any()
+		}
+		return response, encodeError(cmp.Or(findTokenError(ctx), i.server.confirmAnswer(ctx, request.Spec().Procedure, message, err)))
 	}
 }
 
@@ -88,7 +81,7 @@ type syncingStream struct {
 }
 
 func (s syncingStream) Send(message any) error {
-	if err := cmp.Or(s.server.syncBeforeShowing(message), s.server.confirmResponse(s.ctx, s.Spec().Procedure), findTokenError(s.ctx)); err != nil {
+	if err := cmp.Or(s.server.confirmAnswer(s.ctx, s.Spec().Procedure, message, nil), findTokenError(s.ctx)); err != nil {
 		return err
 	}
 	return s.StreamingHandlerConn.Send(message)

@@ -3,6 +3,7 @@ package localapi
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -32,7 +34,10 @@ func (s *agentService) ListMixes(
 			return nil, err
 		}
 	}
+	// The owner of a cut-off agent can still select a generator. confirmRead refuses an audit, which must be complete.
+	omitsUnconfirmable := s.config.Standby.IsCutOff() && (!query.GetIncludesForeign() || scope == apiv1.MixScope_MIX_SCOPE_NEEDS_APPROVAL)
 	var records []*storepb.MixRecord
+	var omittedCount int
 	err := visitMixes(func(record *storepb.MixRecord) error {
 		// Local mixes and the coordinator's are numbered separately.
 		number, cursor := getMixNumber(record), query.GetBeforeMix()
@@ -44,12 +49,18 @@ func (s *agentService) ListMixes(
 			(scope == apiv1.MixScope_MIX_SCOPE_OUTDATED && !s.buildView(caller, record).GetIsOutdated()) {
 			return nil
 		}
-		if records = append(records, record); len(records) == int(query.GetLimit()) {
+		if omitsUnconfirmable && s.isUnconfirmable(record.GetMix()) {
+			omittedCount++
+		} else if records = append(records, record); len(records) == int(query.GetLimit()) {
 			return store.ErrStop
 		}
 		return nil
 	})
-	return buildResponse(&apiv1.ListLocalMixesResponse{Mixes: s.buildCurrentViews(ctx, records)}, err)
+	response, err := buildResponse(&apiv1.ListLocalMixesResponse{Mixes: s.buildCurrentViews(ctx, records)}, err)
+	if err == nil && omittedCount > 0 {
+		response.Header().Set(agentclient.OmittedMixCountHeader, strconv.Itoa(omittedCount))
+	}
+	return response, err
 }
 
 // buildCurrentViews first fetches the roles of the open rounds, and the revisions that tell whether a mix is outdated.

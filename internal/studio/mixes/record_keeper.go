@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -19,6 +20,8 @@ type recordKeeper struct {
 	// progressWriteCount is the store's write count after the latest record that is new, has ended, or has a newer version or
 	// a further drop.
 	progressWriteCount uint64
+	// endTimes holds, in a studio with a standby, when this process has stored the end of each mix.
+	endTimes map[uint64]time.Time
 	// earlierConnectionUnixMs is a time of the coordinator at or after which the agent of an earlier store was connected, or 0.
 	earlierConnectionUnixMs int64
 	// successOrdinals numbers, from 1 to successCount, the mixes for which this process has recorded a status with hasFixedRevisions.
@@ -29,7 +32,7 @@ type recordKeeper struct {
 }
 
 func newRecordKeeper(config *Config) *recordKeeper {
-	return &recordKeeper{config: config, successOrdinals: map[uint64]int{}, lastSuccessOrdinals: map[string]int{}}
+	return &recordKeeper{config: config, endTimes: map[uint64]time.Time{}, successOrdinals: map[uint64]int{}, lastSuccessOrdinals: map[string]int{}}
 }
 
 // putRecord stores record together with the events of its change from previous, which may be nil.
@@ -58,7 +61,18 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 		status.CountActiveMembers() < held.CountActiveMembers() {
 		k.progressWriteCount = k.config.Store.GetWriteCount()
 	}
+	if status.GetState().IsFinal() && !held.GetState().IsFinal() && k.config.HasStandby != nil && k.config.HasStandby() {
+		k.endTimes[spec.GetNumber()] = time.Now()
+	}
 	return err
+}
+
+// HasEndedBefore reports whether mix has ended, and its record had that end before limit. It is for a studio with a standby.
+func (k *recordKeeper) HasEndedBefore(mix *apiv1.Mix, limit time.Time) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	endTime, isOfThisProcess := k.endTimes[mix.GetSpec().GetNumber()]
+	return mix.GetStatus().GetState().IsFinal() && (!isOfThisProcess || endTime.Before(limit))
 }
 
 // hasFixedRevisions reports whether the change from held to status fixes the partners' revisions in the generator. In a mix of deposits,

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,8 @@ type term struct {
 	isCandidateInherited atomic.Bool
 	// confirmationTime is the start of the latest successful confirmation or poll. It is nil after a failed one.
 	confirmationTime atomic.Pointer[time.Time]
+	// replicationTime is the start of the latest successful Confirm, or nil. A takeover keeps every earlier write.
+	replicationTime atomic.Pointer[time.Time]
 	// renewal admits one caller of confirmWithin that needs a round trip.
 	renewal *semaphore.Weighted
 }
@@ -249,6 +252,7 @@ func (h *Home) Confirm(ctx context.Context) error {
 		current.isCutOff.Store(false)
 		current.isCandidateInherited.Store(false)
 		current.confirmationTime.Store(&startTime)
+		current.replicationTime.Store(&startTime)
 	} else if ctx.Err() == nil {
 		current.isCutOff.Store(true)
 		current.confirmationTime.Store(nil)
@@ -371,6 +375,17 @@ func (h *Home) IsCutOff() bool {
 	}
 	current := h.getTerm()
 	return current == nil || current.isCutOff.Load()
+}
+
+// HasCandidate reports whether the standby may take over, or have done so, without a promotion. h may be nil.
+func (h *Home) HasCandidate() bool { return h.getFile().CandidateID != 0 && !h.isKeyRefused() }
+
+// GetReplicationTime returns a time before which a takeover keeps every write of this agent, or the zero time. It requires HasCandidate.
+func (h *Home) GetReplicationTime() time.Time {
+	if current := h.getTerm(); current != nil {
+		return *cmp.Or(current.replicationTime.Load(), &time.Time{})
+	}
+	return time.Time{}
 }
 
 // CheckTokens fails while the agent may accept a token that the other home has revoked, as after a promotion. Without the coordinator, or
