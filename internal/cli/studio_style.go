@@ -150,7 +150,8 @@ func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
 		if style.GetQualityProblem() != "" {
 			notes = append(notes, fmt.Sprintf("Style %s is poor. %s", name, style.GetQualityProblem()))
 		}
-		if count := style.GetTrainedPairCount(); count > 0 && count < style.GetPairCount() {
+		// During an update, the trained count is that of the previous revision.
+		if count := style.GetTrainedPairCount(); count > 0 && count < style.GetPairCount() && style.GetActivity() == "" {
 			notes = append(notes, fmt.Sprintf("Style %s was trained on a sample of %d of its %d pairs.", name, count, style.GetPairCount()))
 		}
 		rows = append(rows, []any{
