@@ -18,7 +18,7 @@ that is more than 1,024 records behind, or 32 after the restore of a much older 
 - **The token is the generation plus the sharing revision**, so checking an upload reads nothing from the store.
 - **A roster with a log raises a restored cluster to level 4 in the restore's own entry.** Otherwise a backup from before the upgrade would admit
   old copies until the leader's raise.
-- **Limit.** A recovery that loses a studio's first commit admits its older agents until the upgraded one reports.
+- **Limit.** A recovery that loses a studio's first commit, and has no roster with it, admits its older agents until the upgraded one reports.
 
 ## A private requester
 

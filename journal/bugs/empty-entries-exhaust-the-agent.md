@@ -6,6 +6,5 @@ A tester (a model) suspected it. It was reproduced on an agent under `prlimit --
 - **Cause.** Only the encoded size was limited, and an empty entry of 2 bytes takes about 100 when it is decoded.
 - **Fix.** The nodes' estimate of the decoded size moved to `rpc`, and got a counterpart for JSON. The agent refuses a request that would take over twice its size plus 32 MiB.
   The same three requests now get `invalid_argument`, and the agent peaks at 620 MB.
-- **What remains.** Concurrent `CompleteTask` calls and the standby's stream have no common budget. Their senders are trusted with all of the studio's pairs.
-  Requests below 2 MiB have none either.
+- **What remains.** Requests below 2 MiB have no common budget. `CompleteTask` and the standby's stream [now have one](unbounded-requests-of-known-callers.md).
 - **Tests.** `TestRequestOfManyEmptyEntriesIsRefusedBeforeItIsDecoded`, `TestBoundedCodecsDecodeLargeValidRequests`.
