@@ -41,10 +41,27 @@ repeats its last version.
 | [A mix with a removed studio stayed a valid origin](bugs/removed-cohort-stays-origin.md) | Fixed. Found by reading. |
 | `verify` reported a disclosure for a deposit that a first list had spared | Fixed by be23c84e. |
 | The manual omitted that a shorter list ends the deposits of derived styles for everyone | Corrected. |
-| After a confirmed veto without an agent, the restarted agent shows the failed mix as waiting until it connects | Open. |
-| `studio mixes` at a studio with a standby showed an older version than an earlier command, once in 9,065 comparisons at 362a2866 | Unexplained, because that record was deleted. Four further runs with 67 faults of the acting home did not repeat it. |
-| Pairs were added about 1 s before a takeover. The successors imported them only 100 s later, and a refresh meanwhile had the previous revision | Seen once, in those four runs. It fits the manual's rule for a successor whose data differs from the last scan, although both homes had one directory. |
+| [After a veto without an agent, the restarted agent showed the failed mix as waiting](bugs/veto-without-agent-shows-live-mix.md) | Fixed. |
+| `studio mixes` at a studio with a standby showed an older version than an earlier command, once in 9,065 comparisons at 362a2866 | That record was deleted, and 67 further faults did not repeat it. [A cause with that symptom](bugs/cut-off-agent-shows-older-version.md) is fixed. |
+| Pairs were added about 1 s before a takeover. The successors imported them only 100 s later, and a refresh meanwhile had the previous revision | Seen once. The homes were stale, most likely by a fault of the load: see below. |
 | A requester can learn a partner's cross-hatch at 16 pixels with one direction faint, and without the mark `poor` | Open, a weakness of the method. In 30 trainings the weakest direction had 0.64 to 0.78 of the other's amplitude, and 0.53 with 2f407166. |
+
+## A second reading
+
+A developer (a model) read the record of the late import, and the three corrected rules.
+
+**The late import** was no comparison of directories: neither home reported `data_copy_differs`. Both had lacked a committed decision for 30 s, so additions waited until the owner's next
+`studio share`. A `studio pause` had been in progress while the load simulated a power loss of its home. The load kills only the agent and then swaps the disk, so the command could store and commit
+the pause on the disk that was discarded. That is inferred from the times and logs, because the disks were not kept. On real processes, pairs that are added 1 s before a takeover are imported at once, also
+after a pause in the stopped home. They wait, with the same problem, if that home's records are then rolled back.
+
+| Corrected rule | Verdict |
+|---|---|
+| A process that regains the lease repeats its last version | It had come to allow any older version. `sketchmix verify` compares deliveries across processes, so the check as a whole stayed strict. A rule that allows only the repetition passes on the record. |
+| The second step of `studio share` adds a name again | Slightly too lenient: a command that had failed for lack of an agent excused a delivery too. The stricter rule passes on the record. |
+| A standby waits after a recovery | Too lenient. Any recovery from 10 s before the fault excused the takeover, even if the standby was in sync again. Only a recovery that begins after the load has seen it in sync may do so. |
+
+With those three rules tightened, no command in a home during its power loss, and the fixes above, one run of the load of grants had 129 mixes, 53 faults and no violation.
 
 ## Not checked
 

@@ -11,4 +11,5 @@ then waited for that agent again. With a deposit that was uploaded for its one m
 
 **Tests.** `TestFirstListEndsAGrantOnlyForUnlistedStudios`. `TestRestrictionEndsTheGrantsOfWaitingMixes` expected the old result, and now combines the list with a deleted pair.
 `TestGrantOutlastsItsLifetimeWithoutSweepsAndThenExpires` covers the lifetime of 2 hours, which was correct.
+`TestFirstListSparesOnlyAGrantedDepositOfAListedCohort` tests the checker: it fails with the earlier rule, and with one that also spares a standing deposit.
 On real processes, 1,200 blocked mixes, which exceed the 1,024 early deposits, all got a grant, kept it through a first list, and completed while that partner was off.
