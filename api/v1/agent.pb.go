@@ -712,8 +712,10 @@ type ListUsesResponse struct {
 	// are unknown, so the request's selection does not apply. If the agent may have sent a head in a mix that it no longer knows, this
 	// lists each of the coordinator's holders, except those with a head in holders if the request has a style or paths.
 	UnrecordedHolders []string `protobuf:"bytes,4,rep,name=unrecorded_holders,json=unrecordedHolders,proto3" json:"unrecorded_holders,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The requesters' statements about lost mixes that may have used the pairs. mixes and holders do not cover them, and limit does not apply.
+	ReportedDeliveries []*ReportedDelivery `protobuf:"bytes,5,rep,name=reported_deliveries,json=reportedDeliveries,proto3" json:"reported_deliveries,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListUsesResponse) Reset() {
@@ -770,6 +772,13 @@ func (x *ListUsesResponse) GetUncertainMixNumbers() []uint64 {
 func (x *ListUsesResponse) GetUnrecordedHolders() []string {
 	if x != nil {
 		return x.UnrecordedHolders
+	}
+	return nil
+}
+
+func (x *ListUsesResponse) GetReportedDeliveries() []*ReportedDelivery {
+	if x != nil {
+		return x.ReportedDeliveries
 	}
 	return nil
 }
@@ -1488,7 +1497,7 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x1dapi/v1/agent_correction.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x14api/v1/standby.proto\x1a\x13api/v1/studio.proto\x1a\x12api/v1/terms.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x1capi/v1/agent_decisions.proto\x1a\x1aapi/v1/agent_deposit.proto\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_backup.proto\x1a\x1dapi/v1/agent_correction.proto\x1a\x18api/v1/agent_sides.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x13api/v1/credit.proto\x1a\x14api/v1/deposit.proto\x1a\x15api/v1/executor.proto\x1a\x15api/v1/lost_mix.proto\x1a\x14api/v1/standby.proto\x1a\x13api/v1/studio.proto\x1a\x12api/v1/terms.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
 	"\x15GetAgentStatusRequest\"\xff\a\n" +
 	"\vAgentStatus\x12\x16\n" +
@@ -1550,12 +1559,13 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x19\n" +
 	"\x05style\x18\x02 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limitB\b\n" +
-	"\x06_style\"\xd8\x01\n" +
+	"\x06_style\"\xa9\x02\n" +
 	"\x10ListUsesResponse\x12,\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x16.sketchmix.v1.LocalMixR\x05mixes\x123\n" +
 	"\aholders\x18\x02 \x03(\v2\x19.sketchmix.v1.StyleHolderR\aholders\x122\n" +
 	"\x15uncertain_mix_numbers\x18\x03 \x03(\x04R\x13uncertainMixNumbers\x12-\n" +
-	"\x12unrecorded_holders\x18\x04 \x03(\tR\x11unrecordedHolders\"\x87\x02\n" +
+	"\x12unrecorded_holders\x18\x04 \x03(\tR\x11unrecordedHolders\x12O\n" +
+	"\x13reported_deliveries\x18\x05 \x03(\v2\x1e.sketchmix.v1.ReportedDeliveryR\x12reportedDeliveries\"\x87\x02\n" +
 	"\vStyleHolder\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x128\n" +
@@ -1727,62 +1737,63 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*StyleDeposit)(nil),              // 27: sketchmix.v1.StyleDeposit
 	(*StandbyStatus)(nil),             // 28: sketchmix.v1.StandbyStatus
 	(*LocalMix)(nil),                  // 29: sketchmix.v1.LocalMix
-	(Disclosure)(0),                   // 30: sketchmix.v1.Disclosure
-	(*Terms)(nil),                     // 31: sketchmix.v1.Terms
-	(*DepositHeader)(nil),             // 32: sketchmix.v1.DepositHeader
-	(*CreateLocalMixRequest)(nil),     // 33: sketchmix.v1.CreateLocalMixRequest
-	(*RepeatMixRequest)(nil),          // 34: sketchmix.v1.RepeatMixRequest
-	(*MixSelector)(nil),               // 35: sketchmix.v1.MixSelector
-	(*ListLocalMixesRequest)(nil),     // 36: sketchmix.v1.ListLocalMixesRequest
-	(*WatchMixesRequest)(nil),         // 37: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),          // 38: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),          // 39: sketchmix.v1.RenameMixRequest
-	(*ExportGeneratorRequest)(nil),    // 40: sketchmix.v1.ExportGeneratorRequest
-	(*DrawRequest)(nil),               // 41: sketchmix.v1.DrawRequest
-	(*OutlineRequest)(nil),            // 42: sketchmix.v1.OutlineRequest
-	(*ListPartnersRequest)(nil),       // 43: sketchmix.v1.ListPartnersRequest
-	(*ListSamplePhotosRequest)(nil),   // 44: sketchmix.v1.ListSamplePhotosRequest
-	(*ListLocalModelsRequest)(nil),    // 45: sketchmix.v1.ListLocalModelsRequest
-	(*ListStylesRequest)(nil),         // 46: sketchmix.v1.ListStylesRequest
-	(*ListEventsRequest)(nil),         // 47: sketchmix.v1.ListEventsRequest
-	(*GetWorkspaceRequest)(nil),       // 48: sketchmix.v1.GetWorkspaceRequest
-	(*SavedBlend)(nil),                // 49: sketchmix.v1.SavedBlend
-	(*RemoveFilesRequest)(nil),        // 50: sketchmix.v1.RemoveFilesRequest
-	(*DefineStyleRequest)(nil),        // 51: sketchmix.v1.DefineStyleRequest
-	(*SplitStyleRequest)(nil),         // 52: sketchmix.v1.SplitStyleRequest
-	(*RemoveStyleRequest)(nil),        // 53: sketchmix.v1.RemoveStyleRequest
-	(*UpdateSidesRequest)(nil),        // 54: sketchmix.v1.UpdateSidesRequest
-	(*ReleasePairsRequest)(nil),       // 55: sketchmix.v1.ReleasePairsRequest
-	(*ListDecisionsRequest)(nil),      // 56: sketchmix.v1.ListDecisionsRequest
-	(*ListCreditsRequest)(nil),        // 57: sketchmix.v1.ListCreditsRequest
-	(*ForgetCorrectionsRequest)(nil),  // 58: sketchmix.v1.ForgetCorrectionsRequest
-	(*LeaveRequest)(nil),              // 59: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),             // 60: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),            // 61: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),        // 62: sketchmix.v1.ListWorkersRequest
-	(*WorkerPermission)(nil),          // 63: sketchmix.v1.WorkerPermission
-	(*SetBackupScheduleRequest)(nil),  // 64: sketchmix.v1.SetBackupScheduleRequest
-	(*StandbySelector)(nil),           // 65: sketchmix.v1.StandbySelector
-	(*MixPlan)(nil),                   // 66: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),    // 67: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),   // 68: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),              // 69: sketchmix.v1.DrawResponse
-	(*Outline)(nil),                   // 70: sketchmix.v1.Outline
-	(*ListPartnersResponse)(nil),      // 71: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil),  // 72: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),   // 73: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),        // 74: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),        // 75: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                 // 76: sketchmix.v1.Workspace
-	(*DeclaredSides)(nil),             // 77: sketchmix.v1.DeclaredSides
-	(*ListDecisionsResponse)(nil),     // 78: sketchmix.v1.ListDecisionsResponse
-	(*ListCreditsResponse)(nil),       // 79: sketchmix.v1.ListCreditsResponse
-	(*ForgetCorrectionsResponse)(nil), // 80: sketchmix.v1.ForgetCorrectionsResponse
-	(*LeaveResponse)(nil),             // 81: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),                // 82: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),         // 83: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),       // 84: sketchmix.v1.ListWorkersResponse
-	(*AddStandbyResponse)(nil),        // 85: sketchmix.v1.AddStandbyResponse
+	(*ReportedDelivery)(nil),          // 30: sketchmix.v1.ReportedDelivery
+	(Disclosure)(0),                   // 31: sketchmix.v1.Disclosure
+	(*Terms)(nil),                     // 32: sketchmix.v1.Terms
+	(*DepositHeader)(nil),             // 33: sketchmix.v1.DepositHeader
+	(*CreateLocalMixRequest)(nil),     // 34: sketchmix.v1.CreateLocalMixRequest
+	(*RepeatMixRequest)(nil),          // 35: sketchmix.v1.RepeatMixRequest
+	(*MixSelector)(nil),               // 36: sketchmix.v1.MixSelector
+	(*ListLocalMixesRequest)(nil),     // 37: sketchmix.v1.ListLocalMixesRequest
+	(*WatchMixesRequest)(nil),         // 38: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),          // 39: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),          // 40: sketchmix.v1.RenameMixRequest
+	(*ExportGeneratorRequest)(nil),    // 41: sketchmix.v1.ExportGeneratorRequest
+	(*DrawRequest)(nil),               // 42: sketchmix.v1.DrawRequest
+	(*OutlineRequest)(nil),            // 43: sketchmix.v1.OutlineRequest
+	(*ListPartnersRequest)(nil),       // 44: sketchmix.v1.ListPartnersRequest
+	(*ListSamplePhotosRequest)(nil),   // 45: sketchmix.v1.ListSamplePhotosRequest
+	(*ListLocalModelsRequest)(nil),    // 46: sketchmix.v1.ListLocalModelsRequest
+	(*ListStylesRequest)(nil),         // 47: sketchmix.v1.ListStylesRequest
+	(*ListEventsRequest)(nil),         // 48: sketchmix.v1.ListEventsRequest
+	(*GetWorkspaceRequest)(nil),       // 49: sketchmix.v1.GetWorkspaceRequest
+	(*SavedBlend)(nil),                // 50: sketchmix.v1.SavedBlend
+	(*RemoveFilesRequest)(nil),        // 51: sketchmix.v1.RemoveFilesRequest
+	(*DefineStyleRequest)(nil),        // 52: sketchmix.v1.DefineStyleRequest
+	(*SplitStyleRequest)(nil),         // 53: sketchmix.v1.SplitStyleRequest
+	(*RemoveStyleRequest)(nil),        // 54: sketchmix.v1.RemoveStyleRequest
+	(*UpdateSidesRequest)(nil),        // 55: sketchmix.v1.UpdateSidesRequest
+	(*ReleasePairsRequest)(nil),       // 56: sketchmix.v1.ReleasePairsRequest
+	(*ListDecisionsRequest)(nil),      // 57: sketchmix.v1.ListDecisionsRequest
+	(*ListCreditsRequest)(nil),        // 58: sketchmix.v1.ListCreditsRequest
+	(*ForgetCorrectionsRequest)(nil),  // 59: sketchmix.v1.ForgetCorrectionsRequest
+	(*LeaveRequest)(nil),              // 60: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),             // 61: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),            // 62: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),        // 63: sketchmix.v1.ListWorkersRequest
+	(*WorkerPermission)(nil),          // 64: sketchmix.v1.WorkerPermission
+	(*SetBackupScheduleRequest)(nil),  // 65: sketchmix.v1.SetBackupScheduleRequest
+	(*StandbySelector)(nil),           // 66: sketchmix.v1.StandbySelector
+	(*MixPlan)(nil),                   // 67: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),    // 68: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),   // 69: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),              // 70: sketchmix.v1.DrawResponse
+	(*Outline)(nil),                   // 71: sketchmix.v1.Outline
+	(*ListPartnersResponse)(nil),      // 72: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil),  // 73: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),   // 74: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),        // 75: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),        // 76: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                 // 77: sketchmix.v1.Workspace
+	(*DeclaredSides)(nil),             // 78: sketchmix.v1.DeclaredSides
+	(*ListDecisionsResponse)(nil),     // 79: sketchmix.v1.ListDecisionsResponse
+	(*ListCreditsResponse)(nil),       // 80: sketchmix.v1.ListCreditsResponse
+	(*ForgetCorrectionsResponse)(nil), // 81: sketchmix.v1.ForgetCorrectionsResponse
+	(*LeaveResponse)(nil),             // 82: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),                // 83: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),         // 84: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),       // 85: sketchmix.v1.ListWorkersResponse
+	(*AddStandbyResponse)(nil),        // 86: sketchmix.v1.AddStandbyResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1799,135 +1810,136 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	22, // 11: sketchmix.v1.SetLocalSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
 	29, // 12: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
 	9,  // 13: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
-	30, // 14: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
-	31, // 15: sketchmix.v1.StyleHolder.terms:type_name -> sketchmix.v1.Terms
-	0,  // 16: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
-	10, // 17: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	19, // 18: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
-	32, // 19: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
-	2,  // 20: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	33, // 21: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	33, // 22: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	34, // 23: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
-	34, // 24: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
-	35, // 25: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	36, // 26: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	37, // 27: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	35, // 28: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	38, // 29: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	39, // 30: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	35, // 31: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	40, // 32: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	40, // 33: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	41, // 34: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	42, // 35: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
-	42, // 36: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
-	43, // 37: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	44, // 38: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	45, // 39: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	46, // 40: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
-	47, // 41: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
-	48, // 42: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
-	49, // 43: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
-	50, // 44: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
-	10, // 45: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
-	12, // 46: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	14, // 47: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
-	5,  // 48: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
-	24, // 49: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
-	25, // 50: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
-	51, // 51: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
-	52, // 52: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
-	53, // 53: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
-	54, // 54: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
-	55, // 55: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
-	7,  // 56: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
-	35, // 57: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	35, // 58: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	56, // 59: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
-	57, // 60: sketchmix.v1.AgentService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
-	58, // 61: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
-	59, // 62: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 63: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 64: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 65: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 66: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	60, // 67: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	60, // 68: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	61, // 69: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	62, // 70: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	63, // 71: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
-	61, // 72: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 73: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 74: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	64, // 75: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
-	65, // 76: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
-	46, // 77: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
-	65, // 78: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
-	3,  // 79: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	29, // 80: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	66, // 81: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	29, // 82: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	66, // 83: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	29, // 84: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	67, // 85: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	29, // 86: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	29, // 87: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	29, // 88: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	29, // 89: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 90: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	68, // 91: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	68, // 92: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	69, // 93: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	70, // 94: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
-	70, // 95: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
-	71, // 96: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	72, // 97: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	73, // 98: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	74, // 99: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	75, // 100: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	76, // 101: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	76, // 102: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	76, // 103: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 104: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 105: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 106: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 107: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 108: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 109: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	74, // 110: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	74, // 111: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	74, // 112: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	77, // 113: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	74, // 114: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 115: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	29, // 116: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	29, // 117: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	78, // 118: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	79, // 119: sketchmix.v1.AgentService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	80, // 120: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
-	81, // 121: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 122: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 123: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 124: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 125: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	82, // 126: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 127: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	83, // 128: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	84, // 129: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 130: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
-	1,  // 131: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 132: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 133: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 134: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	85, // 135: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
-	74, // 136: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
-	1,  // 137: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
-	79, // [79:138] is the sub-list for method output_type
-	20, // [20:79] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	30, // 14: sketchmix.v1.ListUsesResponse.reported_deliveries:type_name -> sketchmix.v1.ReportedDelivery
+	31, // 15: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
+	32, // 16: sketchmix.v1.StyleHolder.terms:type_name -> sketchmix.v1.Terms
+	0,  // 17: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
+	10, // 18: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
+	19, // 19: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	33, // 20: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
+	2,  // 21: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
+	34, // 22: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	34, // 23: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	35, // 24: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
+	35, // 25: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
+	36, // 26: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	37, // 27: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	38, // 28: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	36, // 29: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	39, // 30: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	40, // 31: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	36, // 32: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	41, // 33: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	41, // 34: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	42, // 35: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	43, // 36: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
+	43, // 37: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
+	44, // 38: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	45, // 39: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	46, // 40: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	47, // 41: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	48, // 42: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	49, // 43: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	50, // 44: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	51, // 45: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	10, // 46: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
+	12, // 47: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	14, // 48: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
+	5,  // 49: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
+	24, // 50: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	25, // 51: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	52, // 52: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	53, // 53: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	54, // 54: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	55, // 55: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
+	56, // 56: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
+	7,  // 57: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
+	36, // 58: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	36, // 59: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	57, // 60: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
+	58, // 61: sketchmix.v1.AgentService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	59, // 62: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
+	60, // 63: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 64: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 65: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 66: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 67: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	61, // 68: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	61, // 69: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	62, // 70: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	63, // 71: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	64, // 72: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
+	62, // 73: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 74: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 75: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	65, // 76: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	66, // 77: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
+	47, // 78: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
+	66, // 79: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
+	3,  // 80: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	29, // 81: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	67, // 82: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	29, // 83: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	67, // 84: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	29, // 85: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	68, // 86: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	29, // 87: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	29, // 88: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	29, // 89: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	29, // 90: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 91: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	69, // 92: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	69, // 93: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	70, // 94: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	71, // 95: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
+	71, // 96: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
+	72, // 97: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	73, // 98: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	74, // 99: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	75, // 100: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	76, // 101: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	77, // 102: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	77, // 103: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	77, // 104: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 105: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 106: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 107: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 108: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 109: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 110: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	75, // 111: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	75, // 112: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	75, // 113: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	78, // 114: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	75, // 115: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 116: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	29, // 117: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	29, // 118: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	79, // 119: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	80, // 120: sketchmix.v1.AgentService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	81, // 121: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
+	82, // 122: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 123: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 124: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 125: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 126: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	83, // 127: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 128: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	84, // 129: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	85, // 130: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 131: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
+	1,  // 132: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 133: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 134: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 135: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	86, // 136: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
+	75, // 137: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
+	1,  // 138: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
+	80, // [80:139] is the sub-list for method output_type
+	21, // [21:80] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_proto_init() }
@@ -1947,6 +1959,7 @@ func file_api_v1_agent_proto_init() {
 	file_api_v1_credit_proto_init()
 	file_api_v1_deposit_proto_init()
 	file_api_v1_executor_proto_init()
+	file_api_v1_lost_mix_proto_init()
 	file_api_v1_standby_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_terms_proto_init()

@@ -2506,9 +2506,11 @@ func (*LeaveRequest) Descriptor() ([]byte, []int) {
 type LeaveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Requesters that have received the studio's style head.
-	StyleHolders  []string `protobuf:"bytes,1,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StyleHolders []string `protobuf:"bytes,1,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
+	// Only an agent sets it: the further requesters of a ReportedDelivery.
+	ReportedHolders []string `protobuf:"bytes,2,rep,name=reported_holders,json=reportedHolders,proto3" json:"reported_holders,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaveResponse) Reset() {
@@ -2544,6 +2546,13 @@ func (*LeaveResponse) Descriptor() ([]byte, []int) {
 func (x *LeaveResponse) GetStyleHolders() []string {
 	if x != nil {
 		return x.StyleHolders
+	}
+	return nil
+}
+
+func (x *LeaveResponse) GetReportedHolders() []string {
+	if x != nil {
+		return x.ReportedHolders
 	}
 	return nil
 }
@@ -2737,9 +2746,10 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"next_after\x18\x05 \x01(\tR\tnextAfter\"\x15\n" +
 	"\x13ReportAgentResponse\"\x0e\n" +
-	"\fLeaveRequest\"4\n" +
+	"\fLeaveRequest\"_\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xbf\x15\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders\x12)\n" +
+	"\x10reported_holders\x18\x02 \x03(\tR\x0freportedHolders2\xbf\x15\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +

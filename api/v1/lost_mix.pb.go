@@ -166,11 +166,11 @@ func (x *ListLostMixesRequest) GetAfterMix() uint64 {
 	return 0
 }
 
-// ListLostMixesResponse has the reported mixes to which the caller's deposits have contributed. It has none after the last page.
+// ListLostMixesResponse has the reported deliveries of the caller's deposits. It has none after the last page.
 type ListLostMixesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only their requesters vouch for them.
-	Mixes         []*Mix `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Deliveries []*ReportedDelivery    `protobuf:"bytes,1,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// It also counts the expired ones.
 	TotalCount    uint64 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -206,9 +206,9 @@ func (*ListLostMixesResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_lost_mix_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ListLostMixesResponse) GetMixes() []*Mix {
+func (x *ListLostMixesResponse) GetDeliveries() []*ReportedDelivery {
 	if x != nil {
-		return x.Mixes
+		return x.Deliveries
 	}
 	return nil
 }
@@ -216,6 +216,93 @@ func (x *ListLostMixesResponse) GetMixes() []*Mix {
 func (x *ListLostMixesResponse) GetTotalCount() uint64 {
 	if x != nil {
 		return x.TotalCount
+	}
+	return 0
+}
+
+// ReportedDelivery is a requester's statement that it has received a style in a mix that a restore has lost. Nobody can verify it.
+type ReportedDelivery struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Requester string                 `protobuf:"bytes,1,opt,name=requester,proto3" json:"requester,omitempty"`
+	// Another requester can report the same number.
+	Mix   uint64 `protobuf:"varint,2,opt,name=mix,proto3" json:"mix,omitempty"`
+	Style string `protobuf:"bytes,3,opt,name=style,proto3" json:"style,omitempty"`
+	// As in MemberStatus.
+	StyleRevision  uint64 `protobuf:"varint,4,opt,name=style_revision,json=styleRevision,proto3" json:"style_revision,omitempty"`
+	AncestryDigest uint32 `protobuf:"fixed32,5,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
+	CreatedUnixMs  int64  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReportedDelivery) Reset() {
+	*x = ReportedDelivery{}
+	mi := &file_api_v1_lost_mix_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportedDelivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportedDelivery) ProtoMessage() {}
+
+func (x *ReportedDelivery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_lost_mix_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportedDelivery.ProtoReflect.Descriptor instead.
+func (*ReportedDelivery) Descriptor() ([]byte, []int) {
+	return file_api_v1_lost_mix_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReportedDelivery) GetRequester() string {
+	if x != nil {
+		return x.Requester
+	}
+	return ""
+}
+
+func (x *ReportedDelivery) GetMix() uint64 {
+	if x != nil {
+		return x.Mix
+	}
+	return 0
+}
+
+func (x *ReportedDelivery) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *ReportedDelivery) GetStyleRevision() uint64 {
+	if x != nil {
+		return x.StyleRevision
+	}
+	return 0
+}
+
+func (x *ReportedDelivery) GetAncestryDigest() uint32 {
+	if x != nil {
+		return x.AncestryDigest
+	}
+	return 0
+}
+
+func (x *ReportedDelivery) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
 	}
 	return 0
 }
@@ -231,11 +318,20 @@ const file_api_v1_lost_mix_proto_rawDesc = "" +
 	"\x14ListLostMixesRequest\x12*\n" +
 	"\x11known_total_count\x18\x01 \x01(\x04R\x0fknownTotalCount\x12'\n" +
 	"\x0fafter_requester\x18\x02 \x01(\tR\x0eafterRequester\x12\x1b\n" +
-	"\tafter_mix\x18\x03 \x01(\x04R\bafterMix\"a\n" +
-	"\x15ListLostMixesResponse\x12'\n" +
-	"\x05mixes\x18\x01 \x03(\v2\x11.sketchmix.v1.MixR\x05mixes\x12\x1f\n" +
+	"\tafter_mix\x18\x03 \x01(\x04R\bafterMix\"x\n" +
+	"\x15ListLostMixesResponse\x12>\n" +
+	"\n" +
+	"deliveries\x18\x01 \x03(\v2\x1e.sketchmix.v1.ReportedDeliveryR\n" +
+	"deliveries\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\x04R\n" +
-	"totalCountB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"totalCount\"\xd0\x01\n" +
+	"\x10ReportedDelivery\x12\x1c\n" +
+	"\trequester\x18\x01 \x01(\tR\trequester\x12\x10\n" +
+	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\x12%\n" +
+	"\x0estyle_revision\x18\x04 \x01(\x04R\rstyleRevision\x12'\n" +
+	"\x0fancestry_digest\x18\x05 \x01(\aR\x0eancestryDigest\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMsB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_lost_mix_proto_rawDescOnce sync.Once
@@ -249,17 +345,18 @@ func file_api_v1_lost_mix_proto_rawDescGZIP() []byte {
 	return file_api_v1_lost_mix_proto_rawDescData
 }
 
-var file_api_v1_lost_mix_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_v1_lost_mix_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_v1_lost_mix_proto_goTypes = []any{
 	(*ReportLostMixesRequest)(nil),  // 0: sketchmix.v1.ReportLostMixesRequest
 	(*ReportLostMixesResponse)(nil), // 1: sketchmix.v1.ReportLostMixesResponse
 	(*ListLostMixesRequest)(nil),    // 2: sketchmix.v1.ListLostMixesRequest
 	(*ListLostMixesResponse)(nil),   // 3: sketchmix.v1.ListLostMixesResponse
-	(*Mix)(nil),                     // 4: sketchmix.v1.Mix
+	(*ReportedDelivery)(nil),        // 4: sketchmix.v1.ReportedDelivery
+	(*Mix)(nil),                     // 5: sketchmix.v1.Mix
 }
 var file_api_v1_lost_mix_proto_depIdxs = []int32{
-	4, // 0: sketchmix.v1.ReportLostMixesRequest.mixes:type_name -> sketchmix.v1.Mix
-	4, // 1: sketchmix.v1.ListLostMixesResponse.mixes:type_name -> sketchmix.v1.Mix
+	5, // 0: sketchmix.v1.ReportLostMixesRequest.mixes:type_name -> sketchmix.v1.Mix
+	4, // 1: sketchmix.v1.ListLostMixesResponse.deliveries:type_name -> sketchmix.v1.ReportedDelivery
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -279,7 +376,7 @@ func file_api_v1_lost_mix_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_lost_mix_proto_rawDesc), len(file_api_v1_lost_mix_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,9 @@ func newStudioLeaveCommand() *cobra.Command {
 		return printResponse(call, response, err, func(output io.Writer, response *apiv1.LeaveResponse) error {
 			_, err := fmt.Fprintf(output, "%s has left the consortium. Studios that already hold its style: %s.\n",
 				call.arguments[0], cmp.Or(strings.Join(response.GetStyleHolders(), ", "), "none"))
+			if reported := response.GetReportedHolders(); err == nil && len(reported) > 0 {
+				_, err = fmt.Fprintf(output, "Further studios that state so, in reports that nobody can verify: %s.\n", strings.Join(reported, ", "))
+			}
 			return err
 		})
 	})

@@ -150,11 +150,24 @@ func newStudioUsesCommand() *cobra.Command {
 					holder.GetMixCount(), formatLocalTime(holder.GetLatestUnixMs()),
 				})
 			}
-			return cmp.Or(printOwnerMixes(call, response.GetMixes()), writeTable(output, "\nHOLDER\tSTYLE\tRECEIVED\tMIXES\tLATEST", rows))
+			return cmp.Or(printOwnerMixes(call, response.GetMixes()), writeTable(output, "\nHOLDER\tSTYLE\tRECEIVED\tMIXES\tLATEST", rows),
+				printReportedDeliveries(output, response.GetReportedDeliveries()))
 		})
 	})
 	command.Flags().StringVar(&style, "style", "", "cover only the style of this `name`, or \"\" for the default style (default: all styles)")
 	return command
+}
+
+func printReportedDeliveries(output io.Writer, deliveries []*apiv1.ReportedDelivery) error {
+	if len(deliveries) == 0 {
+		return nil
+	}
+	var rows [][]any
+	for _, delivery := range deliveries {
+		rows = append(rows, []any{delivery.GetRequester(), delivery.GetMix(), formatStyleName(delivery.GetStyle()), formatLocalTime(delivery.GetCreatedUnixMs())})
+	}
+	_, err := fmt.Fprintln(output, "\nThese studios state that they received a style in mixes that a restore of the coordinator has lost. Nobody can verify that.")
+	return cmp.Or(err, writeTable(output, "STATED BY\tMIX\tSTYLE\tCREATED", rows))
 }
 
 func describeHolding(holder *apiv1.StyleHolder) string {

@@ -1,8 +1,10 @@
 package studio
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -29,13 +31,12 @@ func TestOfflineOwnerLearnsOfADeliveryThatARestoreHasLost(t *testing.T) {
 		require.NoError(t, started.agent.mixes.CopyMixList(started.ctx))
 	}
 	require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx))
-	record, err := owner.agent.store.GetMix(number)
-	require.NoError(t, err)
-	require.Equal(t, apiv1.Disclosure_DISCLOSURE_STYLE, record.GetDisclosure())
-	require.NotEmpty(t, record.GetUsedRevisions())
-	uses := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{})
-	require.Len(t, uses.GetMixes(), 1)
-	require.Equal(t, "a", uses.GetHolders()[0].GetStudio())
+	uses := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{Style: new("")})
+	require.Len(t, uses.GetReportedDeliveries(), 1)
+	delivery := uses.GetReportedDeliveries()[0]
+	require.Equal(t, "a", delivery.GetRequester())
+	require.Equal(t, number, delivery.GetMix())
+	require.True(t, owner.agent.compute.Styles.HasRevision(delivery.GetStyle(), delivery.GetStyleRevision()))
 }
 
 // listReusesAfterARestore returns the owner's list for a mix whose reuse a restore has lost, and the reusing mix. With isListedBefore, the
@@ -79,26 +80,39 @@ func TestKnownBugRestoreLosesAReuseThatTheOwnerHasNotListed(t *testing.T) {
 	knownbug.ExpectFailure(t, "lost-reuse", violation)
 }
 
-func TestKnownBugOwnerRecordsAFalseReportOfALostMix(t *testing.T) {
-	cluster, studios := enrollStudios(t, 2)
-	requester, owner := studios[0], studios[1]
-	backUpCluster(t, cluster)()
-	startAgents(requester) // The owner's agent has never run, so it has no deposit.
-	request := &apiv1.MixRequest{
-		Id: "coats", Model: testDepositModelName, UsesDeposits: true, HeadKey: []byte("key"),
-		Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 1}, {Studio: "b", WeightPpm: 1}},
-	}
-	require.NoError(t, requester.agent.client.ReportLostMixes(requester.ctx, []*apiv1.Mix{{
-		Spec:   &apiv1.MixSpec{Number: 1, Request: request, GenesisHash: make([]byte, sha256.Size)},
-		Status: &apiv1.MixStatus{State: stateComplete, Members: []*apiv1.MemberStatus{{}, {ContributionCount: 1}}},
-	}}))
+func TestReportsOfLostMixesAreOnlyStatementsOfTheirRequesters(t *testing.T) {
+	cluster, studios := enrollStudios(t, 3)
+	owner := studios[2]
 	startAgents(owner)
+	owner.waitForCommittedScan()
+	owner.stopAgent()
+	backUpCluster(t, cluster)()
+	startAgents(studios...)
+	for index, requester := range []string{"a", "b"} { // Both use the same numbers.
+		for styleIndex, style := range []string{"", "never-shared"} {
+			request := &apiv1.MixRequest{
+				Id: "coats", Model: testDepositModelName, UsesDeposits: true, HeadKey: []byte("key"),
+				Cohort: []*apiv1.Share{{Studio: requester, WeightPpm: 1}, {Studio: "c", Style: style, WeightPpm: 1}},
+			}
+			require.NoError(t, studios[index].agent.client.ReportLostMixes(owner.ctx, []*apiv1.Mix{{
+				Spec:   &apiv1.MixSpec{Number: uint64(1 + styleIndex), Request: request, GenesisHash: bytes.Repeat([]byte(requester), sha256.Size)},
+				Status: &apiv1.MixStatus{State: stateComplete, Members: []*apiv1.MemberStatus{{}, {ContributionCount: 1}}},
+			}}))
+		}
+	}
+	page, err := owner.agent.client.ListLostMixes(owner.ctx, &apiv1.ListLostMixesRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 4, page.GetTotalCount())
 	require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx))
 	record, err := owner.agent.store.GetMix(1)
 	require.NoError(t, err)
-	var violation error
-	if record.GetDisclosure() == apiv1.Disclosure_DISCLOSURE_STYLE {
-		violation = errors.New("the owner has recorded a delivery that only the requester asserts")
+	require.Nil(t, record)
+	uses := callAgent(owner, owner.api.ListUses, &apiv1.ListUsesRequest{})
+	require.Empty(t, uses.GetHolders())
+	require.Empty(t, uses.GetUnrecordedHolders())
+	var reports []string
+	for _, delivery := range uses.GetReportedDeliveries() {
+		reports = append(reports, fmt.Sprintf("%s %d %q", delivery.GetRequester(), delivery.GetMix(), delivery.GetStyle()))
 	}
-	knownbug.ExpectFailure(t, "false-report", violation)
+	require.Equal(t, []string{`a 1 ""`, `b 1 ""`}, reports)
 }

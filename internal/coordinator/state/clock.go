@@ -50,6 +50,9 @@ func (t *transaction) applyTick(tick *statepb.Tick) {
 		t.sweepDueDeposits()
 		t.sweepEndedDeposits()
 	}
+	if t.HasLevel5() {
+		t.sweepLostDeliveries()
+	}
 	t.failUncomputableMixes()
 	t.advanceDueMixes()
 	t.sweepExpiredMixes()

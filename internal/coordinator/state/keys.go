@@ -55,7 +55,8 @@ const (
 	depositPrefix      = 'T' // studio, digest, part → delta or sealed head; or studio, key set, part, requester → DepositKey
 
 	// Feature level 5.
-	lostMixPrefix = 'M' // owner, requester, mix → Mix that the requester has reported after a restore
+	lostMixPrefix       = 'M' // owner, requester, mix → ReportedDelivery
+	lostMixExpiryPrefix = 'N' // logical time of the report, key with lostMixPrefix → marker
 )
 
 // marker is the value of an index key.

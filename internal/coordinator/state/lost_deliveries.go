@@ -1,21 +1,25 @@
 package state
 
-// A mix can use a deposit while its owner is off, so after a restore only the requester may know of it. This file stores such mixes for
-// their owners. They are outside the coordinator's own list, and affect no other mix.
+// A mix can use a deposit while its owner is off, so after a restore only the requester may know of it. This file stores the
+// requester's statements for the owners. They affect neither a mix nor the list of holders, and they expire.
 
 import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 )
 
 const (
-	// maxLostDeliveryCount bounds the entries that one requester adds in one generation.
-	maxLostDeliveryCount = 20_000
-	lostMixPageSize      = 24
+	// maxLostDeliveryCount bounds the stored entries of one requester. One has under 512 bytes with its keys.
+	maxLostDeliveryCount = 2048
+	// maxLostDeliveryRetentionMs is the time in which an owner must connect to read an entry.
+	maxLostDeliveryRetentionMs = 90 * dayMs
+	lostMixPageSize            = 256
 )
 
 func getLostMixKey(owner, requester string, number uint64) key {
@@ -30,15 +34,12 @@ func (t *transaction) reportLostMixes(caller *studio, request *apiv1.ReportLostM
 	} else if restoreUnixMs, err := ReadRestoreUnixMs(t.batch); err != nil || restoreUnixMs == 0 {
 		return err
 	}
-	if caller.LostDeliveryGeneration != t.globals.Generation {
-		caller.LostDeliveryGeneration, caller.LostDeliveryCount = t.globals.Generation, 0
-	}
 	for _, mix := range request.Mixes {
 		if !t.mayBeLost(caller.Studio.Id, mix) {
 			continue
 		}
 		for _, index := range mix.ListDeliveredMembers() {
-			t.storeLostDelivery(caller, mix, mix.Spec.Request.Cohort[index])
+			t.storeLostDelivery(caller, mix, index)
 		}
 	}
 	t.markStudioDirty(caller)
@@ -64,25 +65,47 @@ func (t *transaction) mayBeLost(requester string, mix *apiv1.Mix) bool {
 	return stored.Status.State.IsFinal() && stored.Spec.GetRequester() == requester && bytes.Equal(stored.Spec.GenesisHash, spec.GenesisHash)
 }
 
-// storeLostDelivery also makes requester a holder of the style of share, unless it is one by a later mix.
-func (t *transaction) storeLostDelivery(requester *studio, mix *apiv1.Mix, share *apiv1.Share) {
+func (t *transaction) storeLostDelivery(requester *studio, mix *apiv1.Mix, memberIndex int) {
+	share, member := mix.Spec.Request.Cohort[memberIndex], mix.Status.Members[memberIndex]
 	owner, mixKey := t.studios[share.Studio], getLostMixKey(share.Studio, requester.Studio.Id, mix.Spec.Number)
 	stored, err := t.batch.Get(mixKey)
 	if t.recordError(err); owner == nil || stored != nil || requester.LostDeliveryCount >= maxLostDeliveryCount {
 		return
 	}
-	t.writeRecord(mixKey, mix)
+	encoded, err := proto.Marshal(&apiv1.ReportedDelivery{
+		Requester: requester.Studio.Id, Mix: mix.Spec.Number, Style: share.Style,
+		StyleRevision: member.StyleRevision, AncestryDigest: member.AncestryDigest, CreatedUnixMs: mix.Spec.CreatedUnixMs,
+	})
+	t.recordError(err)
+	t.batch.Set(mixKey, encoded)
+	t.batch.Set(append(newKey(lostMixExpiryPrefix, t.globals.NowMs), mixKey...), marker)
 	requester.LostDeliveryCount++
 	owner.LostMixCount++
 	t.markStudioDirty(owner)
-	held := &apiv1.HeldStyle{Holder: requester.Studio.Id, Style: share.Style, Mix: mix.Spec.Number}
-	latest, err := t.batch.Get(getHeldStyleKey(share.Studio, held))
-	if t.recordError(err); latest == nil || parseLastNumber(latest) < held.Mix {
-		t.addHeldStyles(share.Studio, []*apiv1.HeldStyle{held})
+}
+
+// sweepLostDeliveries deletes up to maxSweepCount entries that are older than their retention. It reads nothing if none is stored.
+func (t *transaction) sweepLostDeliveries() {
+	var storedCount uint64
+	for _, requester := range t.studios {
+		storedCount += requester.LostDeliveryCount
+	}
+	retentionMs := min(maxLostDeliveryRetentionMs, t.globals.Settings.ReceiptRetentionMs)
+	if storedCount == 0 || t.globals.NowMs <= retentionMs {
+		return
+	}
+	upper := newKey(lostMixExpiryPrefix, t.globals.NowMs-retentionMs)
+	for _, queueKey := range t.readKeys(newKey(lostMixExpiryPrefix), upper, maxSweepCount) {
+		mixKey := queueKey[len(upper):]
+		requester := t.studios[string(bytes.Split(mixKey, []byte{0})[1])]
+		requester.LostDeliveryCount--
+		t.markStudioDirty(requester)
+		t.batch.Delete(mixKey)
+		t.batch.Delete(queueKey)
 	}
 }
 
-// ListLostMixes returns one page of the reported mixes that have used a deposit of the enrolled studio ownerID.
+// ListLostMixes returns one page of the reported deliveries of the enrolled studio ownerID.
 func (m *Machine) ListLostMixes(store kv.Reader, ownerID string, request *apiv1.ListLostMixesRequest, response *apiv1.ListLostMixesResponse) error {
 	owner, err := m.findEnrolledStudio(ownerID)
 	if err != nil {
@@ -93,9 +116,9 @@ func (m *Machine) ListLostMixes(store kv.Reader, ownerID string, request *apiv1.
 	var decodeErr error
 	lower := append(getLostMixKey(ownerID, request.GetAfterRequester(), request.GetAfterMix()), 0)
 	err = store.Scan(lower, newKey(lostMixPrefix).addName(ownerID).getUpperBound(), func(_, value []byte) bool {
-		mix := new(apiv1.Mix)
-		decodeErr, response.Mixes = mix.UnmarshalVT(value), append(response.Mixes, mix)
-		return decodeErr == nil && len(response.Mixes) < lostMixPageSize
+		delivery := new(apiv1.ReportedDelivery)
+		decodeErr, response.Deliveries = proto.Unmarshal(value, delivery), append(response.Deliveries, delivery)
+		return decodeErr == nil && len(response.Deliveries) < lostMixPageSize
 	})
 	return cmp.Or(decodeErr, err)
 }

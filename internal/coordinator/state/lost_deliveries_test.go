@@ -2,7 +2,9 @@ package state_test
 
 import (
 	"bytes"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,11 +30,11 @@ func (f *fixture) listLostMixNumbers(owner string, knownCount uint64) (numbers [
 	for request := (&apiv1.ListLostMixesRequest{KnownTotalCount: knownCount}); ; {
 		page := new(apiv1.ListLostMixesResponse)
 		require.NoError(f.t, f.machine.ListLostMixes(f.store, owner, request, page))
-		if len(page.Mixes) == 0 {
+		if len(page.Deliveries) == 0 {
 			return numbers
 		}
-		for _, mix := range page.Mixes {
-			numbers, request.AfterRequester, request.AfterMix = append(numbers, mix.Spec.Number), mix.Spec.GetRequester(), mix.Spec.Number
+		for _, delivery := range page.Deliveries {
+			numbers, request.AfterRequester, request.AfterMix = append(numbers, delivery.Mix), delivery.Requester, delivery.Mix
 		}
 	}
 }
@@ -43,7 +45,7 @@ func TestLostMixReachesOnlyTheOwnersOfItsDeposits(t *testing.T) {
 	f.requireRefused(newLostMixReport("a", newLostMix(2)), apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED)
 	f.requireApplied(newRaiseLevel(5))
 	f.restoreBackup(f.store)
-	f.requireApplied(newRollbackTick(&statepb.LostHistory{LastMixNumber: 100}))
+	f.requireApplied(newRollbackTick(&statepb.LostHistory{LastMixNumber: 1000}))
 
 	live, malformed := newLostMix(2), newLostMix(2)
 	live.Status.State, malformed.Status.Members = apiv1.MixState_MIX_STATE_RUNNING, malformed.Status.Members[:2]
@@ -52,7 +54,7 @@ func TestLostMixReachesOnlyTheOwnersOfItsDeposits(t *testing.T) {
 	require.Empty(t, f.listLostMixNumbers("b", 0))
 
 	var expected []uint64
-	for number := uint64(2); number < 32; number++ {
+	for number := uint64(2); number < 300; number++ {
 		expected = append(expected, number)
 		f.requireApplied(newLostMixReport("a", newLostMix(number), newLostMix(2)))
 	}
@@ -62,6 +64,41 @@ func TestLostMixReachesOnlyTheOwnersOfItsDeposits(t *testing.T) {
 	require.Empty(t, f.listLostMixNumbers("c", 0))
 	history, err := state.ReadHolders(f.store, "b")
 	require.NoError(t, err)
-	require.Len(t, history.HeldStyles, 1)
-	require.EqualValues(t, 31, history.HeldStyles[0].Mix)
+	require.Empty(t, history.HeldStyles, "an unverified report must not add a permanent holder")
+}
+
+func TestReportedDeliveriesAreBoundedAndExpire(t *testing.T) {
+	f := newLevel4Fixture(t, 3, 1)
+	f.requireApplied(newRaiseLevel(5))
+	f.restoreBackup(f.store)
+	rollback := newRollbackTick(&statepb.LostHistory{LastMixNumber: 5000})
+	f.requireApplied(rollback)
+	f.tick = rollback.GetTick()
+	measureStoredBytes := func() (byteCount int) {
+		require.NoError(t, f.store.Scan([]byte("M"), []byte("O"), func(key, value []byte) bool {
+			byteCount += len(key) + len(value)
+			return true
+		}))
+		return byteCount
+	}
+	for first := uint64(1); first < 2200; first += apiv1.MaxLostMixCount {
+		var mixes []*apiv1.Mix
+		for offset := range uint64(apiv1.MaxLostMixCount) {
+			mix := newLostMix(first + offset)
+			mix.Status.Reason = strings.Repeat("x", 7000)
+			mixes = append(mixes, mix)
+		}
+		f.requireApplied(newLostMixReport("a", mixes...))
+	}
+	require.Less(t, measureStoredBytes(), 200_000)
+	require.Len(t, f.listLostMixNumbers("b", 0), 2048)
+
+	f.reloadMachine()
+	f.applyTick(time.Second)
+	require.Len(t, f.listLostMixNumbers("b", 0), 2048)
+	f.requireApplied(newSettings(&apiv1.Settings{ReceiptRetentionMs: 1000}))
+	f.advanceTime(10 * time.Second)
+	require.Zero(t, measureStoredBytes())
+	f.requireApplied(newLostMixReport("a", newLostMix(3000)))
+	require.Equal(t, []uint64{3000}, f.listLostMixNumbers("b", 2048))
 }

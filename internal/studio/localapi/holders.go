@@ -22,6 +22,17 @@ func (s *Server) addRecordedHolders(studios []string) ([]string, error) {
 	return appendHeadHolders(studios, holders), err
 }
 
+// listReportedHolders returns the sorted requesters of the reported deliveries, except those of named.
+func (s *Server) listReportedHolders(named []string) (requesters []string, err error) {
+	deliveries, err := s.mixes.ListReportedDeliveries(func(*storepb.StyleRevision) bool { return true })
+	for _, delivery := range deliveries {
+		if !slices.Contains(named, delivery.GetRequester()) {
+			requesters = append(requesters, delivery.GetRequester())
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(requesters))), err
+}
+
 // addHolderTerms adds the terms of a mix that holder.MixCount does not count yet.
 func addHolderTerms(holder *apiv1.StyleHolder, terms *apiv1.Terms, hasUseEnded bool) {
 	switch present := holder.GetTerms(); {

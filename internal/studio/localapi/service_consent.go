@@ -254,6 +254,9 @@ func (s *agentService) Leave(
 	if err := s.mixes.EndLiveMixes(mixes.ReasonLeftConsortium); err != nil {
 		return nil, err
 	}
-	holders, err = s.addRecordedHolders(holders)
-	return buildResponse(&apiv1.LeaveResponse{StyleHolders: holders}, err)
+	if holders, err = s.addRecordedHolders(holders); err != nil {
+		return nil, err
+	}
+	reported, err := s.listReportedHolders(holders)
+	return buildResponse(&apiv1.LeaveResponse{StyleHolders: holders, ReportedHolders: reported}, err)
 }

@@ -75,6 +75,9 @@ func (s *agentService) ListUses(
 	if err == nil {
 		response.UnrecordedHolders, err = s.listUnrecordedHolders(style, successors, named)
 	}
+	if err == nil {
+		response.ReportedDeliveries, err = s.mixes.ListReportedDeliveries(isSelected)
+	}
 	response.Holders = slices.SortedFunc(maps.Values(holders), func(first, second *apiv1.StyleHolder) int {
 		return cmp.Or(strings.Compare(first.GetStudio(), second.GetStudio()), strings.Compare(first.GetStyle(), second.GetStyle()))
 	})

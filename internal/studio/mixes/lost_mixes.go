@@ -1,21 +1,27 @@
 package mixes
 
 // After a restore of the cluster, only the requester may know of a mix that has used a deposit while its owner was off. This file reports
-// the studio's own such mixes, and records those that other studios have reported.
+// the studio's own such mixes, and stores other studios' reports. Those are unverified, so they change no record of a mix.
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 // lostMixPollInterval bounds how late an owner learns of the report of a requester that connects after it.
 const lostMixPollInterval = 30 * time.Second
+
+// reportedDeliveryTable is keyed by requester and number, so no report replaces that of another studio.
+var reportedDeliveryTable = records.NewMessageTable[*apiv1.ReportedDelivery]("reported-deliveries")
 
 // exchangeLostMixes follows a complete copy of the coordinator's list. It does nothing in a cluster that has lost no mix.
 func (r *Runner) exchangeLostMixes(ctx context.Context) error {
@@ -80,32 +86,65 @@ func (r *Runner) copyLostMixes(ctx context.Context, knownCount uint64) (totalCou
 		if request.GetAfterMix() == 0 {
 			totalCount = page.GetTotalCount()
 		}
-		if err != nil || len(page.GetMixes()) == 0 {
+		if err != nil || len(page.GetDeliveries()) == 0 {
 			return totalCount, err
 		}
-		for _, mix := range page.GetMixes() {
-			if err := r.recordLostMix(mix); err != nil && !isRejectedMix(err) {
-				return 0, err
-			}
-			request.AfterRequester, request.AfterMix = mix.GetSpec().GetRequester(), mix.GetSpec().GetNumber()
+		// The commit point shows whether the log is complete.
+		if err := r.config.Decisions.Synchronize(ctx); err != nil {
+			return 0, err
+		} else if err := r.storeReportedDeliveries(page.GetDeliveries()); err != nil {
+			return 0, err
 		}
+		last := page.GetDeliveries()[len(page.GetDeliveries())-1]
+		request.AfterRequester, request.AfterMix = last.GetRequester(), last.GetMix()
 	}
 }
 
-// recordLostMix keeps the state of an existing record, which the restore has failed, and adds the delivery to it.
-func (r *Runner) recordLostMix(mix *apiv1.Mix) error {
-	if err := r.RecordResponse(mix); err != nil {
-		return err
+// storeReportedDeliveries omits those that the decision log rules out. A restored or stale home may lack the consent, and omits none.
+func (r *Runner) storeReportedDeliveries(deliveries []*apiv1.ReportedDelivery) error {
+	current := r.config.Decisions.GetPolicy()
+	hasCompleteLog := !r.config.KeepsGenerators && current.IsCurrent() && !current.LacksRecords()
+	var accepted []*apiv1.ReportedDelivery
+	for _, delivery := range deliveries {
+		if isRecorded, err := r.hasRecordedDelivery(delivery); err != nil {
+			return err
+		} else if !isRecorded && (!hasCompleteLog || current.WasEverShared(delivery.GetStyle(), delivery.GetRequester())) {
+			accepted = append(accepted, delivery)
+		}
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	record, err := r.store.GetMix(mix.GetSpec().GetNumber())
-	index, members := mix.GetSpec().FindMember(r.studio), record.GetMix().GetStatus().GetMembers()
-	if err != nil || index != record.GetMix().GetSpec().FindMember(r.studio) || members[index].GetContributionCount() > 0 {
-		return err
+	return r.config.Records.Update(func(batch *records.Batch) error {
+		for _, delivery := range accepted {
+			reportedDeliveryTable.PutIfChanged(batch, fmt.Sprintf("%s/%020d", delivery.GetRequester(), delivery.GetMix()), delivery)
+		}
+		return nil
+	})
+}
+
+func (r *Runner) hasRecordedDelivery(delivery *apiv1.ReportedDelivery) (bool, error) {
+	record, err := r.store.GetMix(delivery.GetMix())
+	return record.GetDisclosure() == apiv1.Disclosure_DISCLOSURE_STYLE && record.GetMix().GetSpec().GetRequester() == delivery.GetRequester(), err
+}
+
+// ListReportedDeliveries returns the stored reports, by requester and number, for which isSelected holds for a revision of the deposit.
+func (r *Runner) ListReportedDeliveries(isSelected func(*storepb.StyleRevision) bool) (selected []*apiv1.ReportedDelivery, _ error) {
+	stored, err := reportedDeliveryTable.List(r.config.Records)
+	if err != nil {
+		return nil, err
 	}
-	reported, member := mix.GetStatus().GetMembers()[index], members[index]
-	member.ContributionCount, member.StyleRevision, member.AncestryDigest = reported.ContributionCount, reported.StyleRevision, reported.AncestryDigest
-	member.ReplacedDeposits, member.OmittedReplacementCount = reported.ReplacedDeposits, reported.OmittedReplacementCount
-	return r.saveRecordLocked(record)
+	for _, key := range slices.Sorted(maps.Keys(stored)) {
+		delivery := stored[key]
+		sources, exists, err := depositSourceTable.Get(r.config.Records,
+			formatDepositSourceKey(delivery.GetStyle(), delivery.GetStyleRevision(), delivery.GetAncestryDigest()))
+		if err != nil {
+			return nil, err
+		}
+		revisions := mergeRevisions(nil, r.studio, sources)
+		if !exists {
+			revisions = []*storepb.StyleRevision{{Studio: r.studio, Style: delivery.GetStyle()}}
+		}
+		if slices.ContainsFunc(revisions, isSelected) {
+			selected = append(selected, delivery)
+		}
+	}
+	return selected, nil
 }

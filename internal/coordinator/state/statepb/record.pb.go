@@ -469,13 +469,12 @@ type StudioRecord struct {
 	AreDepositsSuspended bool `protobuf:"varint,180,opt,name=are_deposits_suspended,json=areDepositsSuspended,proto3" json:"are_deposits_suspended,omitempty"`
 	// See AgentLease.removed_home_keys.
 	RemovedHomeKeys [][]byte `protobuf:"bytes,230,rep,name=removed_home_keys,json=removedHomeKeys,proto3" json:"removed_home_keys,omitempty"`
-	// See ListLostMixesResponse.total_count. Feature level 5, like the next two.
+	// See ListLostMixesResponse.total_count. Feature level 5, like the next one.
 	LostMixCount uint64 `protobuf:"varint,231,opt,name=lost_mix_count,json=lostMixCount,proto3" json:"lost_mix_count,omitempty"`
-	// The entries that it has added to other studios' lost mixes, in lost_delivery_generation.
-	LostDeliveryCount      uint64 `protobuf:"varint,232,opt,name=lost_delivery_count,json=lostDeliveryCount,proto3" json:"lost_delivery_count,omitempty"`
-	LostDeliveryGeneration uint64 `protobuf:"fixed64,233,opt,name=lost_delivery_generation,json=lostDeliveryGeneration,proto3" json:"lost_delivery_generation,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The stored deliveries that it has reported.
+	LostDeliveryCount uint64 `protobuf:"varint,232,opt,name=lost_delivery_count,json=lostDeliveryCount,proto3" json:"lost_delivery_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -693,13 +692,6 @@ func (x *StudioRecord) GetLostMixCount() uint64 {
 func (x *StudioRecord) GetLostDeliveryCount() uint64 {
 	if x != nil {
 		return x.LostDeliveryCount
-	}
-	return 0
-}
-
-func (x *StudioRecord) GetLostDeliveryGeneration() uint64 {
-	if x != nil {
-		return x.LostDeliveryGeneration
 	}
 	return 0
 }
@@ -1491,8 +1483,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xa8\n" +
-	"\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xed\t\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1523,8 +1514,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x16are_deposits_suspended\x18\xb4\x01 \x01(\bR\x14areDepositsSuspended\x12+\n" +
 	"\x11removed_home_keys\x18\xe6\x01 \x03(\fR\x0fremovedHomeKeys\x12%\n" +
 	"\x0elost_mix_count\x18\xe7\x01 \x01(\x04R\flostMixCount\x12/\n" +
-	"\x13lost_delivery_count\x18\xe8\x01 \x01(\x04R\x11lostDeliveryCount\x129\n" +
-	"\x18lost_delivery_generation\x18\xe9\x01 \x01(\x06R\x16lostDeliveryGenerationB\n" +
+	"\x13lost_delivery_count\x18\xe8\x01 \x01(\x04R\x11lostDeliveryCountB\n" +
 	"\n" +
 	"\b_inviterJ\x06\b\x8c\x01\x10\x8d\x01\"\xbd\x05\n" +
 	"\tMixRecord\x12)\n" +

@@ -168,7 +168,6 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.AreDepositsSuspended = m.AreDepositsSuspended
 	r.LostMixCount = m.LostMixCount
 	r.LostDeliveryCount = m.LostDeliveryCount
-	r.LostDeliveryGeneration = m.LostDeliveryGeneration
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -838,14 +837,6 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LostDeliveryGeneration != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LostDeliveryGeneration))
-		i--
-		dAtA[i] = 0xe
-		i--
-		dAtA[i] = 0xc9
 	}
 	if m.LostDeliveryCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostDeliveryCount))
@@ -2008,9 +1999,6 @@ func (m *StudioRecord) SizeVT() (n int) {
 	}
 	if m.LostDeliveryCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostDeliveryCount))
-	}
-	if m.LostDeliveryGeneration != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3894,16 +3882,6 @@ func (m *StudioRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 233:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostDeliveryGeneration", wireType)
-			}
-			m.LostDeliveryGeneration = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LostDeliveryGeneration = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7316,16 +7294,6 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 233:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostDeliveryGeneration", wireType)
-			}
-			m.LostDeliveryGeneration = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LostDeliveryGeneration = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

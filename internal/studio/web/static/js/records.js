@@ -49,16 +49,21 @@ export function createRecordsView(session, signal) {
     [view.holders, view.credits, view.ledger, view.decisions].map(createTableUpdater);
 
   async function loadHolders() {
-    const { holders = [], unrecordedHolders = [] } = await callAgent("ListUses", { limit: 1 });
+    const { holders = [], unrecordedHolders = [], reportedDeliveries = [] } = await callAgent("ListUses", { limit: 1 });
     updateHolders(holders.map((holder) =>
       [holder.studio, formatStyleName(holder.style), describeHolding(holder), holder.mixCount,
         formatTime(holder.latestUnixMs)]));
+    const notices = [];
     if (unrecordedHolders.length) {
-      setMessage(view.holderMessage, `One of your styles is also held by ${unrecordedHolders.join(", ")}. `
+      notices.push(`One of your styles is also held by ${unrecordedHolders.join(", ")}. `
         + "Records of their mixes may be lost, so they may hold styles that are not listed here.");
-    } else {
-      setMessage(view.holderMessage, holders.length ? "" : "No other studio has received anything of your styles.");
     }
+    if (reportedDeliveries.length) {
+      const reports = new Set(reportedDeliveries.map(({ requester, style }) => `${requester} (${formatStyleName(style)})`));
+      notices.push(`These studios state that they received a style in mixes whose records are lost: ${[...reports].join(", ")}. `
+        + "Nobody can verify that.");
+    }
+    setMessage(view.holderMessage, notices.join(" ") || (holders.length ? "" : "No other studio has received anything of your styles."));
   }
 
   async function loadCredits() {
