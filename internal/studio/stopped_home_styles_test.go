@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
@@ -96,16 +95,11 @@ func TestVetoBesideAStandbyEndsTheDepositAtLevel4(t *testing.T) {
 	request.Model = testDepositModelName
 	mix := callAgent(requester.testStudio, requester.api.CreateMix, request)
 	laptop.stopAgent()
-	// On a slow host, the command's one attempt to commit can time out. Its owner then repeats it.
-	coordinatortest.WaitUntil(t, "the deposit has ended", func() bool {
-		response, err := member.openHomeService().VetoMix(t.Context(), connect.NewRequest(getNumberSelector(mix)))
-		if err != nil {
-			return false
-		}
-		require.Equal(t, "false", response.Header().Get(agentclient.ConfirmedHeader), "the other home can still upload for the mix")
-		_, err = requester.agent.client.GetDeposit(requester.ctx, mix.GetMix().GetSpec().GetNumber(), 1)
-		return apiv1.FindRefusal(err) != nil
-	})
+	response, err := member.openHomeService().VetoMix(t.Context(), connect.NewRequest(getNumberSelector(mix)))
+	require.NoError(t, err)
+	require.Equal(t, "false", response.Header().Get(agentclient.ConfirmedHeader), "the other home can still upload for the mix")
+	_, err = requester.agent.client.GetDeposit(requester.ctx, mix.GetMix().GetSpec().GetNumber(), 1)
+	require.NotNil(t, apiv1.FindRefusal(err))
 }
 
 func TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs(t *testing.T) {

@@ -65,8 +65,9 @@ func (h homeService) VetoMix(ctx context.Context, request *selectorRequest) (res
 		}
 		veto, drop := mixes.BuildVeto(account.OwnerName, home.GetPolicy().Studio, mix.GetSpec())
 		// Below feature level 5, a studio with a standby leaves a mix only through its agent, but can end the deposit that the mix would use.
-		level, spec := home.Client.GetFeatureLevel(), mix.GetSpec()
-		needsAgent := home.HasStandby && level != 0 && level < 5
+		// The client's level is 0 until its session has a response, which can follow that of GetMix. The mix's level is a lower bound.
+		spec := mix.GetSpec()
+		needsAgent := home.HasStandby && cmp.Or(home.Client.GetFeatureLevel(), spec.GetFeatureLevel()) < 5
 		if index := spec.FindMember(home.GetPolicy().Studio); needsAgent && index >= 0 {
 			veto.WithdrawnStyles = []string{spec.GetRequest().GetCohort()[index].GetStyle()}
 		}
