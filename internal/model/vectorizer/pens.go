@@ -15,6 +15,9 @@ const penQuantile = 0.8
 // The widths of one pen differ by about these factors. An outline can taper.
 const lineWidthRatio, outlineWidthRatio = 1.35, 1.25
 
+// minUnblurredWidth is the least width of a line whose center has its full ink in the pixels.
+const minUnblurredWidth = 4
+
 func (s *stroke) computeArea() float64 { return s.Width * (s.length + math.Pi/4*s.Width) }
 
 // computeMass returns the ink that s adds to its background, times its area.
@@ -63,6 +66,9 @@ func selectPen(strokes []*stroke, isDense bool) (typical *stroke, ink float64) {
 	getInk := func(s *stroke) float64 { return s.background + s.contrast }
 	typical = selectQuantile(strokes, penQuantile, getInk)
 	isBlack := getInk(typical) > minBlackPenInk || typical.Width < minResolvedWidth && typical.contrast > minThinBlackContrast
+	if typical.Width >= minUnblurredWidth && typical.length > 2*typical.Width { // A dot's center is blurred from all sides.
+		isBlack = getInk(typical) >= minBlackInk
+	}
 	if isBlack && !isDense {
 		return typical, 1
 	}
@@ -111,7 +117,7 @@ func darkenOutline(outline, lines []*stroke) {
 	}
 	ink := selectQuantile(slices.Clone(lines), 0.5, func(s *stroke) float64 { return float64(s.Ink) }).Ink
 	for _, current := range outline {
-		if current.Ink < ink && current.adoptInk(float64(ink)/math.MaxUint8) {
+		if current.Ink < ink && current.Width < minUnblurredWidth && current.adoptInk(float64(ink)/math.MaxUint8) {
 			current.Ink = ink
 		}
 	}

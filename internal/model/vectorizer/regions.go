@@ -87,6 +87,8 @@ func closeHalos(tones, means plane.Plane) plane.Plane {
 // lines, the ink deviates more from its mean, and between the lines on a wash, it is flat.
 func detectGrain(ink, opened, envelope, means, isNearSolid plane.Plane) bool {
 	const minShare, minEvenness, maxEvenness, maxDeviation = 0.35, 0.5, 0.7, 0.13
+	// The fainter a grain, the more of it is within maxToneNoise of its envelope. Charcoal has a deviation of 0.05, and up to 26% there.
+	const maxFaintDeviation, maxFaintFlatShare = 0.06, 0.3
 	var inkSum, openedSum, graySum, deviationSum, grayCount, flatCount float64
 	for index, value := range opened.Values {
 		if mean := float64(means.Values[index]); isNearSolid.Values[index] == 0 {
@@ -99,8 +101,9 @@ func detectGrain(ink, opened, envelope, means, isNearSolid plane.Plane) bool {
 			}
 		}
 	}
+	isFaint := deviationSum < maxFaintDeviation*grayCount && flatCount < maxFaintFlatShare*grayCount
 	return openedSum > minShare*inkSum && openedSum > minEvenness*graySum && openedSum < maxEvenness*graySum &&
-		deviationSum < maxDeviation*grayCount && flatCount < minFlatShare*grayCount
+		deviationSum < maxDeviation*grayCount && (isFaint || flatCount < minFlatShare*grayCount)
 }
 
 // findSolids returns a mask that includes the regions that are nearly all dark, and wider than the pen. Where lines only

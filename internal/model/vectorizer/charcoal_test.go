@@ -1,0 +1,52 @@
+package vectorizer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+)
+
+func TestWideDarkGrayOutlineKeepsItsGray(t *testing.T) {
+	t.Parallel()
+	const ink = 225
+	outline, seam := buildSkirt(6, ink), buildShape(2, 255, 130, 60, 130, 150)
+	for name, pixels := range map[string][]uint8{"alone": rasterizeShapes(outline), "beside a black seam": rasterizeShapes(outline, seam)} {
+		require.InDelta(t, ink, vectorizeLayers(t, pixels)[OutlineLayer][0].Ink, 8, name)
+	}
+	require.EqualValues(t, 255, vectorizeLayers(t, rasterizeShapes(buildSkirt(6, 245)))[OutlineLayer][0].Ink)
+}
+
+// checkGrain returns an error if a skirt whose shading varies by amplitude times blurred noise is traced with lines.
+func checkGrain(amplitude float32) error {
+	const noiseSigma, maxLineCount = 1.3, 20
+	random := rand.New(rand.NewPCG(1, 2))
+	noise := plane.Generate(testSize, testSize, func(int, int) float32 { return float32(random.NormFloat64()) }).Blur(noiseSigma)
+	pixels := rasterizeShapes(buildSkirt(5, 225))
+	for index, coverage := range rasterizeShapes(buildSkirt(0, 255)) {
+		tone := 0.1 + 0.25*float32(index/testSize)/testSize
+		pixels[index] = max(pixels[index], uint8(float32(coverage)*plane.Clamp(tone*(1+amplitude*noise.Values[index]), 0, 1)))
+	}
+	shapeCounts := map[string]int{}
+	for _, layer := range Vectorize(pixels, testSize, 0) {
+		shapeCounts[layer.Name] = len(layer.Shapes)
+	}
+	if shapeCounts[ShadingLayer] == 0 || shapeCounts[LineLayer] > maxLineCount {
+		return fmt.Errorf("the layers have the shape counts %v, expected shading and at most %d lines", shapeCounts, maxLineCount)
+	}
+	return nil
+}
+
+func TestCharcoalGrainIsNotTracedAsLines(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkGrain(1.2))
+}
+
+func TestKnownBugFaintGrainIsTracedAsLines(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "faint-grain", checkGrain(0.7))
+}
