@@ -1126,10 +1126,12 @@ func (x *ListLocalMixesRequest) GetStates() []MixState {
 }
 
 type ListLocalMixesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mixes         []*LocalMix            `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mixes []*LocalMix            `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
+	// With includes_foreign and no scope: the number of ListUsesResponse.reported_deliveries, which mixes does not cover.
+	ReportedDeliveryCount uint32 `protobuf:"varint,2,opt,name=reported_delivery_count,json=reportedDeliveryCount,proto3" json:"reported_delivery_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListLocalMixesResponse) Reset() {
@@ -1167,6 +1169,13 @@ func (x *ListLocalMixesResponse) GetMixes() []*LocalMix {
 		return x.Mixes
 	}
 	return nil
+}
+
+func (x *ListLocalMixesResponse) GetReportedDeliveryCount() uint32 {
+	if x != nil {
+		return x.ReportedDeliveryCount
+	}
+	return 0
 }
 
 type WatchMixesRequest struct {
@@ -1924,7 +1933,7 @@ var File_api_v1_agent_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x1dapi/v1/agent_correction.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/terms.proto\"G\n" +
+	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x1dapi/v1/agent_correction.proto\x1a\x15api/v1/lost_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/terms.proto\"G\n" +
 	"\vMixSelector\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12&\n" +
 	"\x0faccepts_new_key\x18\x02 \x01(\bR\racceptsNewKey\"\xa4\x02\n" +
@@ -2015,9 +2024,10 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\n" +
 	"before_mix\x18\x04 \x01(\x04R\tbeforeMix\x12,\n" +
 	"\x05scope\x18\x05 \x01(\x0e2\x16.sketchmix.v1.MixScopeR\x05scope\x12.\n" +
-	"\x06states\x18\x06 \x03(\x0e2\x16.sketchmix.v1.MixStateR\x06states\"F\n" +
+	"\x06states\x18\x06 \x03(\x0e2\x16.sketchmix.v1.MixStateR\x06states\"~\n" +
 	"\x16ListLocalMixesResponse\x12,\n" +
-	"\x05mixes\x18\x01 \x03(\v2\x16.sketchmix.v1.LocalMixR\x05mixes\"%\n" +
+	"\x05mixes\x18\x01 \x03(\v2\x16.sketchmix.v1.LocalMixR\x05mixes\x126\n" +
+	"\x17reported_delivery_count\x18\x02 \x01(\rR\x15reportedDeliveryCount\"%\n" +
 	"\x11WatchMixesRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\"M\n" +
 	"\x10FinishMixRequest\x12\x10\n" +
@@ -2163,6 +2173,7 @@ func file_api_v1_agent_mix_proto_init() {
 		return
 	}
 	file_api_v1_agent_correction_proto_init()
+	file_api_v1_lost_mix_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_terms_proto_init()
 	file_api_v1_agent_mix_proto_msgTypes[1].OneofWrappers = []any{}

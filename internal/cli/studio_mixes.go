@@ -30,6 +30,10 @@ func newStudioMixesCommand() *cobra.Command {
 	}, func(call agentCall) error {
 		response, err := query.listMixes(call)
 		return printResponse(call, response, err, func(_ io.Writer, response *apiv1.ListLocalMixesResponse) error {
+			if count := response.GetReportedDeliveryCount(); count > 0 {
+				call.printNotice("The list lacks %d of the mixes that a restore of the coordinator has lost, for which only their requesters vouch. "+
+					"`sketchmix studio uses` shows their statements.", count)
+			}
 			return printOwnerMixes(call, response.GetMixes())
 		})
 	})

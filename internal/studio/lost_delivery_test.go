@@ -33,6 +33,7 @@ func TestOfflineOwnerLearnsOfADeliveryThatARestoreHasLost(t *testing.T) {
 	require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx))
 	uses := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{Style: new("")})
 	require.Len(t, uses.GetReportedDeliveries(), 1)
+	require.EqualValues(t, 1, callAgent(owner.testStudio, owner.api.ListMixes, &apiv1.ListLocalMixesRequest{IncludesForeign: true}).GetReportedDeliveryCount())
 	delivery := uses.GetReportedDeliveries()[0]
 	require.Equal(t, "a", delivery.GetRequester())
 	require.Equal(t, number, delivery.GetMix())

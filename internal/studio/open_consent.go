@@ -18,6 +18,7 @@ func (a *Agent) openDecisions() (err error) {
 		Store: a.records, Coordinator: a.config.newCoordinator(a.client), Logger: a.logger, IsRestoredCopy: backup.IsRestoredCopy(a.config.Home),
 		ListLiveMixes: func() []policy.LiveMix { return a.mixes.ListActiveMixes() },
 		ReloadAccess:  func() error { return a.localAPI.ReloadAccess() },
+		ScanKey:       a.keyring.DeriveScanKey(),
 		ConfirmLease:  a.config.Standby.Confirm,
 		OnChange: func() {
 			a.mixes.EnforceOwnerDecisions()

@@ -1,7 +1,6 @@
 package studio
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -106,7 +104,7 @@ func TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent(t *testing.T) {
 	}
 }
 
-func TestKnownBugRecoveryBetweenTwoChangesOfThePairsMakesTheLiveHomeStale(t *testing.T) {
+func TestRecoveryBetweenTwoDeletionsLeavesTheLiveHomeCurrent(t *testing.T) {
 	_, studios := enrollStudios(t, 1)
 	live, directory := studios[0], t.TempDir()
 	writeStyle(t, directory, 1, dataset.MinPairCount+4)
@@ -119,9 +117,5 @@ func TestKnownBugRecoveryBetweenTwoChangesOfThePairsMakesTheLiveHomeStale(t *tes
 	require.NoError(t, live.reportFromRecoveryCopy(archive, directory))
 	deletePair(t, directory, 1)
 	startAgents(live)
-	var violation error
-	if !live.waitForCommittedScan().IsCurrent() {
-		violation = errors.New("the live home lacks the record of the copy's scan")
-	}
-	knownbug.ExpectFailure(t, "recovery-scan", violation)
+	require.True(t, live.waitForCommittedScan().IsCurrent())
 }

@@ -11,7 +11,7 @@ A false report could also take the number of another studio's lost mix, whose re
 The owner keeps them in a table of their own, by requester and number. `studio uses`, `studio leave` and the page show them as the requester's statements.
 The owner drops a report if no record of its log has ever shared that style with that studio. A restored or stale home drops none, because it may lack that consent.
 
-**Cost.** A true report causes no event and no row of `studio mixes`, and its requester is not among the coordinator's holders unless a roster had it. An owner that stays off for 90 days misses it.
+**Cost.** A true report causes no event and only a notice in `studio mixes`, and its requester is not among the coordinator's holders unless a roster had it. An owner that stays off for 90 days misses it.
 A home that was rolled back to a disk image together with the cluster drops a true report for a consent that both have lost.
 
 **Tests.** `TestReportsOfLostMixesAreOnlyStatementsOfTheirRequesters` replaces the expected failure. `TestReportedDeliveriesAreBoundedAndExpire`.

@@ -18,11 +18,27 @@ shares nothing of that style. A stale home's scan ends a replaced style's deposi
 | A list of the automatic IDs in the digests | Every later commit must carry it on, also one of 2f407166, and it needs a size limit. |
 | Matching any scan that the home has ever made | Deleting the latest addition restores an earlier digest. |
 
-**Cost.** A random ID matches one digest with a probability of 2^-36. The copy's report can still end deposits, which the live home then repeats. A live home that was off while the copy saw two
-further states of the directory has missed one, and is stale.
+**Cost.** A random ID matches one digest with a probability of 2^-36. The copy's report can still end deposits, which the live home then repeats.
 
-**Open.** A tester showed on real processes that one missed state suffices: five pairs are added while the live agent is off, the copy scans them, and five more are added before the live home starts.
-A deletion or a move in place of the first addition fails too, and each change alone passes. No fix was built. The live home could try the digests of its new pairs in the order of their file times,
-which covers only additions (`TestKnownBugRecoveryBetweenTwoChangesOfThePairsMakesTheLiveHomeStale`).
+**Second fix.** A tester showed on real processes that one missed state defeats the digests: five pairs are added while the live agent is off, the copy scans them, and five more are added before the
+live home starts. Each automatic record now also has conditions, which the commit point's digests carry as keyed hashes: the pairs that it took from a style, and the pairs and definitions that it added to one.
+A home skips the record if its own complete scan lacks the former and it knows the latter, which it has then judged by its own log. A pair that only the copy has lost, moved or made private
+still leaves the live home stale. The publisher ends a deposit whose revision the home lacks, as before.
 
-**Tests.** `TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent`, `TestHomeSkipsOnlyTheScansThatItHasMadeInTheSameOrder`, `TestHomeSkipsNoOwnerDecision`, and a step of `TestRandomRecoveriesOfRunningHomes`.
+| Rejected by reasoning | Why |
+|---|---|
+| Skip every automatic record of a restored home | After a move, the old machine would deposit a pair that was deleted on the new one. |
+| Try the digests of the new pairs in the order of their file times | It covers only additions. |
+| One ID for each changed pair | The commit point lists 1,024 IDs. |
+| Hashes without a key | The coordinator could confirm a private pair whose files it has. |
+
+The list in the digests was rejected above. It is acceptable because a dropped or oversized list only leaves the home stale.
+
+**Its cost.** A restored or stale home adds up to 32 KiB to its commits, until its owner's next decision. The coordinator learns how many pairs each scan of such a home has changed, also in private styles.
+The returning home no longer becomes stale by chance for a pair that is newer than the backup and was deleted only in the copy's directory before its first scan. No home has recorded that deletion.
+
+**Open (recovery-undo).** The live home is stale if a change that the copy has recorded is undone before it scans, such as a pair that was added and deleted again. That equals a directory that lags behind the copy's.
+Above about 4,000 conditions, which is 2,000 admitted pairs, only the digests apply (`TestKnownBugPairThatOnlyARestoredCopyHasSeenMakesTheLiveHomeStale`).
+
+**Tests.** `TestRandomPairChangesAroundARecovery`, `TestRecoveryBetweenTwoDeletionsLeavesTheLiveHomeCurrent`, `TestHomeSkipsAScanOnlyIfItsConditionsHold`,
+`TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent`, `TestHomeSkipsOnlyTheScansThatItHasMadeInTheSameOrder`, `TestHomeSkipsNoOwnerDecision`, and a step of `TestRandomRecoveriesOfRunningHomes`.

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
@@ -46,6 +47,8 @@ type Config struct {
 	DefersRevocations bool
 	// IsRestoredCopy is set in a home that may run only to recover an item from its backup.
 	IsRestoredCopy bool
+	// ScanKey is the key of the conditions under which another home skips the records of scans.
+	ScanKey []byte
 	// listForeignRevisions returns whether the studio has published a catalogue entry, and the styles whose revision in it this
 	// home has never had.
 	listForeignRevisions func(context.Context) (styles []string, isPublished bool, err error)
@@ -64,6 +67,8 @@ type Log struct {
 	approvals approvalQueue
 	// failure is the result of the latest synchronization.
 	failure atomic.Pointer[error]
+	// latestScan is the latest scan whose restriction the log has, or nil.
+	latestScan atomic.Pointer[membership.Scan]
 
 	// writeMutex orders the writes to the store and guards lastOrder. It is taken before mutex.
 	writeMutex sync.Mutex

@@ -172,6 +172,9 @@ func (l *Log) readPoint(ctx context.Context) error {
 	if err := l.adoptPoint(point); err != nil {
 		return err
 	}
+	if err := l.skipVerifiedScans(); err != nil { // A full disk must not block the report of a restriction.
+		l.config.Logger.Warn("cannot store the skip of another home's scan", "error", err)
+	}
 	return errors.Join(l.compareCatalogEntry(ctx), l.updateSuspensions())
 }
 

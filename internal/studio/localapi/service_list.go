@@ -56,7 +56,11 @@ func (s *agentService) ListMixes(
 		}
 		return nil
 	})
-	response, err := buildResponse(&apiv1.ListLocalMixesResponse{Mixes: s.buildCurrentViews(ctx, records)}, err)
+	var reported []*apiv1.ReportedDelivery
+	if err == nil && query.GetIncludesForeign() && scope == apiv1.MixScope_MIX_SCOPE_UNSPECIFIED {
+		reported, err = s.mixes.ListReportedDeliveries(func(*storepb.StyleRevision) bool { return true })
+	}
+	response, err := buildResponse(&apiv1.ListLocalMixesResponse{Mixes: s.buildCurrentViews(ctx, records), ReportedDeliveryCount: uint32(len(reported))}, err)
 	if err == nil && omittedCount > 0 {
 		response.Header().Set(agentclient.OmittedMixCountHeader, strconv.Itoa(omittedCount))
 	}

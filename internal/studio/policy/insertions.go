@@ -57,6 +57,7 @@ func (p *Policy) isRepeatedScan(record *policypb.Record, before, after *membersh
 	remainder := &policypb.Record{
 		Id: record.GetId(), Kind: record.GetKind(), Order: record.GetOrder(), UnixMs: record.GetUnixMs(), Summary: record.GetSummary(),
 		Membership: record.GetMembership(), WithdrawnStyles: record.GetWithdrawnStyles(), ScanDigest: record.GetScanDigest(),
+		ScanConditions: record.GetScanConditions(),
 	}
 	change := record.GetMembership()
 	if !proto.Equal(remainder, record) || change == nil || change.HoldsAdditions != nil {

@@ -155,6 +155,11 @@ func deriveBytes(secret, label []byte) []byte {
 	return mac.Sum(nil)
 }
 
+// DeriveScanKey returns the key with which the studio's homes hash their pairs for each other.
+func (k *Keyring) DeriveScanKey() []byte {
+	return deriveBytes(k.seedSecret, []byte("sketchmix scan conditions 1"))
+}
+
 // GetPublicKey returns the current key.
 func (k *Keyring) GetPublicKey() []byte {
 	state := k.state.Load()

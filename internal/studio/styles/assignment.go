@@ -114,6 +114,7 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 	identifyRecord := func(record *policypb.Record) *policypb.Record {
 		if record.ScanDigest = getScanDigest(); command.summary == "" {
 			record.Id = s.config.Decisions.GenerateScanID(record.GetScanDigest())
+			s.config.Decisions.AddScanConditions(record, scan)
 		}
 		return record
 	}
@@ -122,10 +123,12 @@ func (s *scanner) assignPairsLocked(ctx context.Context, definitions pairfiles.D
 			return nil, err
 		}
 	}
+	var skipErr error
 	if !s.config.Decisions.GetPolicy().IsCurrent() {
-		if err := s.config.Decisions.SkipRepeatedScans(getScanDigest()); err != nil {
-			s.config.Logger.Warn("cannot store that this home has repeated another home's scan", "error", err)
-		}
+		skipErr = s.config.Decisions.SkipRepeatedScans(getScanDigest())
+	}
+	if err := errors.Join(skipErr, s.config.Decisions.ObserveScan(scan)); err != nil {
+		s.config.Logger.Warn("cannot store that this home has repeated another home's scan", "error", err)
 	}
 	snapshot := &Snapshot{
 		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, listing: listing,

@@ -179,6 +179,8 @@ type Record struct {
 	ScanDigest []byte `protobuf:"bytes,52,opt,name=scan_digest,json=scanDigest,proto3" json:"scan_digest,omitempty"`
 	// Only in a local record: another home's automatic records, which this home does not need because it has made the same scan.
 	SkippedIds []uint64 `protobuf:"fixed64,53,rep,packed,name=skipped_ids,json=skippedIds,proto3" json:"skipped_ids,omitempty"`
+	// The result of Policy.BuildScanConditions.
+	ScanConditions []byte `protobuf:"bytes,54,opt,name=scan_conditions,json=scanConditions,proto3" json:"scan_conditions,omitempty"`
 	// A lower bound of the StyleProfile.generation of each style in sharing.
 	MinGeneration uint32 `protobuf:"varint,60,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -400,6 +402,13 @@ func (x *Record) GetScanDigest() []byte {
 func (x *Record) GetSkippedIds() []uint64 {
 	if x != nil {
 		return x.SkippedIds
+	}
+	return nil
+}
+
+func (x *Record) GetScanConditions() []byte {
+	if x != nil {
+		return x.ScanConditions
 	}
 	return nil
 }
@@ -942,8 +951,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xe9\n" +
-	"\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\x92\v\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -978,7 +986,8 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\vscan_digest\x184 \x01(\fR\n" +
 	"scanDigest\x12\x1f\n" +
 	"\vskipped_ids\x185 \x03(\x06R\n" +
-	"skippedIds\x12%\n" +
+	"skippedIds\x12'\n" +
+	"\x0fscan_conditions\x186 \x01(\fR\x0escanConditions\x12%\n" +
 	"\x0emin_generation\x18< \x01(\rR\rminGenerationB\x1b\n" +
 	"\x19_forbids_private_requests\"u\n" +
 	"\tInsertion\x12\x10\n" +
