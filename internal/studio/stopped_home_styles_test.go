@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
 const clientPairCount = 4
@@ -112,4 +113,45 @@ func TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs(t *testing.T) {
 	require.EqualValues(t, clientPairCount, response.Msg.GetStyles()[0].GetPairCount(), "the log holds the pairs back in a copy that lacks the move")
 	_, err = requester.downloadDeposit(mix)
 	require.NotNil(t, apiv1.FindRefusal(err))
+}
+
+func TestDefiningAStyleBesideAStandbyEndsTheSharingOfAnUnrecognizedMove(t *testing.T) {
+	for name, test := range map[string]struct{ hasStandby, isEdited bool }{
+		"edited beside a standby":  {true, true},
+		"unedited":                 {true, false},
+		"edited without a standby": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _, _ := stopWithClientPairs(t)
+			if test.hasStandby {
+				laptop := startLaptop(s.owner)
+				_, err := laptop.joinStandby(laptop.addStandby())
+				require.NoError(t, err)
+				laptop.stopAgent()
+			}
+			for _, side := range []string{"photos", "sketches"} {
+				require.NoError(t, os.Rename(filepath.Join(s.directory, side, "client"), filepath.Join(s.directory, side, "moved")))
+			}
+			if test.isEdited {
+				paths, err := filepath.Glob(filepath.Join(s.directory, "sketches", "moved", "*"))
+				require.NoError(t, err)
+				content, err := os.ReadFile(paths[0])
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(paths[0], append(content, 0), 0o600))
+			}
+			request := &apiv1.DefineStyleRequest{Name: "client", Subdirectories: []string{"moved"}}
+			_, err := s.owner.openHomeService().DefineStyle(t.Context(), connect.NewRequest(request))
+			expectsPrivate := test.hasStandby && test.isEdited
+			if expectsPrivate {
+				require.ErrorContains(t, err, "cannot tell")
+				response, repeatErr := s.owner.openHomeService().DefineStyle(t.Context(), connect.NewRequest(request))
+				require.NoError(t, repeatErr)
+				require.Equal(t, "true", response.Header().Get(agentclient.ConfirmedHeader))
+			} else {
+				require.NoError(t, err)
+			}
+			laptop := startLaptop(s.owner)
+			require.Equal(t, expectsPrivate, policy.IsPrivate(laptop.current.Load().decisions.GetPolicy().Point.GetSharing(), ""))
+		})
+	}
 }

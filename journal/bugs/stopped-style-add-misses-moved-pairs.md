@@ -7,6 +7,8 @@ Found by an independent tester (a model), in an unreleased change.
 - **Fix.** The command ends all deposits there.
 - **Later.** After the same steps in a standby's copy, the agent deposited the pairs again from its own copy, which lacked the move. If a logged pair has vanished, the command now hashes the
   style's unknown files for up to 5 s, and assigns the moved ones in the log.
-- **Left.** A pair that it has not hashed by then, or that was also edited, stays shared while the agent's copy has it at its old path.
-- **Cost.** Partners cannot use the other styles until the agent runs again.
-- **Test.** `TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs`.
+- **Later still.** A pair that it had not hashed by then, or that was also edited, stayed shared while the agent's copy had it at its old path. If a studio with a standby has both an unmatched
+  file in the style and a vanished pair that is not found, the command now makes that pair's style private, and fails with the reason. Assigning all vanished pairs to the new style was
+  rejected: a lagging copy lacks unrelated pairs, which the client would get once that style is shared.
+- **Cost.** Partners cannot use the other styles until the agent runs again. An unrelated deletion beside new files also ends a style's sharing, until the owner repeats it.
+- **Tests.** `TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs`, `TestDefiningAStyleBesideAStandbyEndsTheSharingOfAnUnrecognizedMove`.

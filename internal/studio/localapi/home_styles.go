@@ -4,6 +4,7 @@ package localapi
 
 import (
 	"context"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -40,15 +41,31 @@ func (h homeService) DefineStyle(ctx context.Context, request *connect.Request[a
 	}
 	return h.serveStyleInHome(ctx, func(home Home) (string, error) {
 		_, _ = synchronizeHome(ctx, home) // It shows whether the home lacks records.
-		stopped := styles.StoppedHome{Path: home.Path, DefaultDirectory: home.DataDirectory, Records: home.Records, Decisions: home.Log}
-		isNew := home.GetPolicy().Membership.ListDefinitions()[name] == nil
-		if err := stopped.DefineStyle(ctx, account.OwnerName, name, request.Msg.GetSubdirectories()); err != nil {
-			return name, apiv1.NewInvalidRequest("%v", err)
-		} else if !isNew {
-			return name, nil
+		stopped := styles.StoppedHome{
+			Path: home.Path, DefaultDirectory: home.DataDirectory, Records: home.Records, Decisions: home.Log, HasStandby: home.HasStandby,
 		}
-		return name, catalog.DeleteStoredDescription(home.Records, name)
+		isNew := home.GetPolicy().Membership.ListDefinitions()[name] == nil
+		uncheckedStyles, err := stopped.DefineStyle(ctx, account.OwnerName, name, request.Msg.GetSubdirectories())
+		if err != nil {
+			return name, apiv1.NewInvalidRequest("%v", err)
+		} else if isNew {
+			err = catalog.DeleteStoredDescription(home.Records, name)
+		}
+		if len(uncheckedStyles) > 0 {
+			return name, newUncheckedMoveError(name, uncheckedStyles)
+		}
+		return name, err
 	})
+}
+
+func newUncheckedMoveError(name string, uncheckedStyles []string) error {
+	descriptions := make([]string, len(uncheckedStyles))
+	for index, style := range uncheckedStyles {
+		descriptions[index] = policy.DescribeStyle(style)
+	}
+	return apiv1.NewInvalidRequest("style %q is stored, but without an agent this home cannot tell whether it has the pairs that have left %s. "+
+		"The other home's copy may still have them there, so that sharing is ended too. Repeat this command to see whether the coordinator has "+
+		"confirmed it. Once both copies are equal and the agent runs, share again with `sketchmix studio share`", name, strings.Join(descriptions, " and "))
 }
 
 // SplitStyle makes the whole style private, because only an agent has the groups that its owner has seen.

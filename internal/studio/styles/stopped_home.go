@@ -28,17 +28,19 @@ type StoppedHome struct {
 	DefaultDirectory string
 	Records          *records.Store
 	Decisions        *decisions.Log
+	HasStandby       bool
 }
 
 // DefineStyle is Library.DefineStyle with little hashing. It ends all deposits, because a path does not show which pair
-// has been moved there, and only an agent can tell which styles have learned from it.
-func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths []string) error {
+// has been moved there, and only an agent can tell which styles have learned from it. It also makes uncheckedStyles private: those from which
+// a pair may have moved into the style without being recognized, and which the other home's copy may therefore share again.
+func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths []string) (uncheckedStyles []string, _ error) {
 	config, current := &Config{Records: h.Records, Decisions: h.Decisions}, h.Decisions.GetPolicy()
 	s := &scanner{state: &state{config: config}, directory: cmp.Or(decodeDirectoryHistory(h.Path).Directory, h.DefaultDirectory)}
 	if lines := s.listDefinitions()[name]; len(paths) > 0 && policy.IsPrivate(current.Sharing, name) {
 		isListed := pairfiles.NewPathSet(lines).HasPath
 		if !slices.ContainsFunc(pairfiles.MakePathsRelative(s.directory, paths), func(path string) bool { return !isListed(path) }) {
-			return nil // The owner repeats an unconfirmed command.
+			return nil, nil // The owner repeats an unconfirmed command.
 		}
 	}
 	listDirectory := func(definitions pairfiles.Definitions) (*pairfiles.Listing, error) {
@@ -50,21 +52,21 @@ func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths
 	}
 	listing, err := listDirectory(s.listDefinitions())
 	if err != nil {
-		return fmt.Errorf("the style is not stored, so run `sketchmix studio pause` until the data directory can be read: %w", err)
+		return nil, fmt.Errorf("the style is not stored, so run `sketchmix studio pause` until the data directory can be read: %w", err)
 	}
 	var names []string
 	for _, style := range listing.Styles {
 		names = append(names, style.Name)
 	}
 	if existing, isFound := apiv1.MatchName(names, name); isFound {
-		return fmt.Errorf("style %q exists; choose another name", existing)
+		return nil, fmt.Errorf("style %q exists; choose another name", existing)
 	}
 	definitions, command, err := s.writeDefinition(listing, name, paths)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if listing, err = listDirectory(definitions); err != nil {
-		return err
+		return nil, err
 	}
 	// The log's other lines change only by what the command has taken, because this directory may be a lagging copy.
 	definitions[name] = listing.ListDefinitionFiles()[name]
@@ -73,28 +75,34 @@ func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths
 			delete(definitions, originName)
 		}
 	}
-	photoPaths := listMovedPhotos(ctx, listing, name, current.Membership)
+	photoPaths, possibleOrigins := listMovedPhotos(ctx, listing, name, current.Membership)
+	if h.HasStandby { // Otherwise the next scan is of this directory.
+		uncheckedStyles = slices.DeleteFunc(possibleOrigins, func(origin string) bool { return policy.IsPrivate(current.GetStudioSharing(), origin) })
+	}
 	for _, photoPath := range listing.ListPhotoPaths(name) {
 		photoPaths = append(photoPaths, formatPath(photoPath))
 	}
 	scan := membership.Scan{Sharing: current.Sharing, OnlineOnlyStyles: current.ListOnlineOnlyStyles(), Time: time.Now(), Command: command}
 	decision := membership.DecideDefinition(current.Membership, scan, definitions, photoPaths)
-	return h.Decisions.Restrict(&policypb.Record{
+	privateStyles := slices.Compact(slices.Sorted(slices.Values(slices.Concat(decision.WithdrawnStyles, uncheckedStyles))))
+	return uncheckedStyles, h.Decisions.Restrict(&policypb.Record{
 		Author: author, Summary: "added style " + name, Membership: decision.Restriction,
-		Sharing: policy.ListStyleSharing(nil, decision.WithdrawnStyles...), WithdrawnStyles: policy.ListStyleNames(current.GetStudioSharing()),
+		Sharing: policy.ListStyleSharing(nil, privateStyles...), WithdrawnStyles: policy.ListStyleNames(current.GetStudioSharing()),
 	})
 }
 
 // listMovedPhotos returns the logged paths of the pairs that have been moved into the style since the last scan. The other home's copy
-// may still have them there.
-func listMovedPhotos(ctx context.Context, listing *pairfiles.Listing, name string, state *membership.State) (loggedPaths []string) {
+// may still have them there. If the style also has a new file that is no such pair, or is not hashed in time, possibleOrigins has the
+// sorted names of the styles whose vanished pairs it has not found.
+func listMovedPhotos(ctx context.Context, listing *pairfiles.Listing, name string, state *membership.State) (loggedPaths, possibleOrigins []string) {
 	isPresent, isLogged, vanishedPaths := map[string]bool{}, map[string]bool{}, map[uint64][]string{}
 	for _, style := range listing.Styles {
 		for _, photoPath := range listing.ListPhotoPaths(style.Name) {
 			isPresent[formatPath(photoPath)] = true
 		}
 	}
-	for _, style := range state.ListLocations() {
+	locations := state.ListLocations()
+	for _, style := range locations {
 		for id, photoPaths := range style.PathsInUse {
 			for _, photoPath := range photoPaths {
 				if isLogged[photoPath] = true; !isPresent[photoPath] {
@@ -104,13 +112,32 @@ func listMovedPhotos(ctx context.Context, listing *pairfiles.Listing, name strin
 		}
 	}
 	if len(vanishedPaths) == 0 {
-		return nil
+		return nil, nil
 	}
 	startTime := time.Now()
-	hashedIDs, _ := listing.HashStyle(ctx, name, func(photoPath string) bool { return isLogged[formatPath(photoPath)] },
+	isLoggedPath := func(photoPath string) bool { return isLogged[formatPath(photoPath)] }
+	hashedIDs, _ := listing.HashStyle(ctx, name, isLoggedPath,
 		func() bool { return time.Since(startTime) > maxStoppedHashDuration }) // It fails only when ctx ends, which must not lose the restriction.
 	for id := range hashedIDs {
 		loggedPaths = append(loggedPaths, vanishedPaths[id]...)
 	}
-	return loggedPaths
+	unmatchedCount := len(slices.DeleteFunc(listing.ListPhotoPaths(name), isLoggedPath))
+	for id := range vanishedPaths {
+		if hashedIDs[id] {
+			unmatchedCount--
+		}
+	}
+	if unmatchedCount == 0 {
+		return loggedPaths, nil
+	}
+	for origin, style := range locations {
+		for id, photoPaths := range style.PathsInUse {
+			if !hashedIDs[id] && slices.ContainsFunc(photoPaths, func(photoPath string) bool { return !isPresent[photoPath] }) {
+				possibleOrigins = append(possibleOrigins, origin)
+				break
+			}
+		}
+	}
+	slices.Sort(possibleOrigins)
+	return loggedPaths, possibleOrigins
 }
