@@ -13,5 +13,5 @@ Found by an independent tester (a model).
 | A file as the marker | A restore by hard links returns it with its own birth time. |
 | Replacing that directory each second, which also covers a crash | Built. The first `cp -al` of a running home failed, because the temporary name vanished. |
 
-- **Left.** Attributes that change between a crash and the next start still make a copy. So do those on macOS, where programs can set a birth time, and on file systems without one.
+- **Left.** Attributes that change between a crash and the next start still make a copy. So do those on macOS, where programs can set a birth time, and on file systems without one (changed-attributes).
 - **Test.** `TestOnlyCopiesAndRestoresChangeTheDirectoryID`.

@@ -20,7 +20,8 @@ An error such as "has already ended" now also follows the sync of that end.
 
 **Cost.** Those three commands fail on a cut-off agent with an unfinished mix, after the 45 s in which a command looks for a successor. Nothing changes while the standby is out of sync.
 
-**What remains.** An agent that restarts while it is cut off takes the ends in its store for replicated, although the standby may lack those of the last second. A promotion can lose what was shown.
+**What remains.** An agent that restarts while it is cut off takes the ends in its store for replicated, although the standby may lack those of the last second (unreplicated-end). Taking none for replicated would keep
+a laptop that starts without a network from drawing, so a fix needs a stored position of the replication, which was not built. A promotion can lose what was shown.
 The members' roles, and the state in the answer to a change, come from the coordinator and are not stored. They include no version and no end.
 
 **Tests.** `TestCutOffAgentShowsNoMixThatItsStandbyCouldContradict`, `TestEndThatAnErrorReportsOutlastsAPowerLoss`. `TestCutOffAgentShowsLiveMixesWhileItsStandbyIsOutOfSync` bounds the cost.

@@ -36,6 +36,8 @@ func (p *Policy) traceStyle(name string) (generation uint32, wasShared bool) {
 		}
 		if slices.ContainsFunc(next.record.GetSharing(), hasName) {
 			generation = max(generation, next.record.GetMinGeneration())
+			// A withdrawal that the home has adopted from the coordinator may be that of a later style of the name.
+			wasShared = wasShared && next.record.GetAuthor() != ""
 		}
 		wasShared = wasShared || !IsPrivate(next.sharing, name)
 	}

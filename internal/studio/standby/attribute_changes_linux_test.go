@@ -1,12 +1,15 @@
 package standby
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 // waitForFileClockTick returns once the kernel's file times, which advance in steps of some milliseconds, have changed.
@@ -67,4 +70,21 @@ func TestOnlyCopiesAndRestoresChangeTheDirectoryID(t *testing.T) {
 			require.Equal(t, nextID, startHome().directoryID, "the ID outlasts a crash")
 		}
 	}
+}
+
+func TestKnownBugChangedAttributesAfterACrashMakeACopy(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	directoryID, err := identifyDirectory(home)
+	require.NoError(t, err)
+	newIDKeeper(home, directoryID) // The process crashes, and leaves no stop marker.
+	waitForFileClockTick(t)
+	require.NoError(t, os.Chmod(getDirectoryIDPath(home), 0o400))
+	nextID, err := identifyDirectory(home)
+	require.NoError(t, err)
+	var violation error
+	if nextID != directoryID {
+		violation = errors.New("chmod has changed the directory ID")
+	}
+	knownbug.ExpectFailure(t, "changed-attributes", violation)
 }
