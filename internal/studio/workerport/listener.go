@@ -19,6 +19,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
+// streamWindowBytes bounds the unread part of a request's body.
+const streamWindowBytes = 1 << 20
+
 // HandlerSelector returns the handler of a caller that is no worker, or nil.
 type HandlerSelector func(*tls.ConnectionState) http.Handler
 
@@ -96,6 +99,15 @@ func GetDisconnectSignal(ctx context.Context) <-chan struct{} {
 	return ctx.Value(connectionKey{}).(*connectionState).closed
 }
 
+// newHTTP2Config is for one connection that carries all calls of a worker, at most 2 for each of its 1,024 slots. Its window exceeds one
+// stream's window per slot, so that results that wait for memory block no other request.
+func newHTTP2Config() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		SendPingTimeout: 30 * time.Second, MaxConcurrentStreams: 4096,
+		MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: 1025 * streamWindowBytes,
+	}
+}
+
 // Serve passes the requests of the registry's workers to handler until ctx ends.
 func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.Handler, logger *slog.Logger) error {
 	// The registry closes the TCP connection, because closing a TLS connection writes to a peer that may not read.
@@ -115,9 +127,7 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 	}
 	server := &http.Server{
 		Handler: l.routeCallers(requireWorker(registry, l.announceRotatedKey(handler))), TLSConfig: tlsConfig,
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
-		// One connection carries all calls of a worker, at most 2 for each of its 1,024 slots.
-		HTTP2:    &http.HTTP2Config{SendPingTimeout: 30 * time.Second, MaxConcurrentStreams: 4096},
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, HTTP2: newHTTP2Config(),
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, registry.addConnection(getTCPConnection(connection)))
