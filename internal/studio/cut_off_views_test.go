@@ -45,6 +45,12 @@ func TestCutOffAgentShowsNoMixThatItsStandbyCouldContradict(t *testing.T) {
 	laptop.recordStatus(ended, cancelStatus)
 
 	studio, owner := laptop.testStudio, laptop.newOwnerClient()
+	// The agent notices the cut-off during this call.
+	listed, err := owner.ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{Limit: 1}))
+	require.NoError(t, err)
+	require.Len(t, listed.Msg.GetMixes(), 1)
+	require.Equal(t, "replicated-end", listed.Msg.GetMixes()[0].GetMix().GetSpec().GetRequest().GetId())
+	require.Equal(t, "3", listed.Header().Get(agentclient.OmittedMixCountHeader))
 	for _, id := range []string{"unreplicated-version", "unreplicated-end", "advanced-by-successor"} {
 		requireNotActing(t, getCallError(studio, owner.GetMix, &apiv1.MixSelector{Mix: id}))
 		stream, err := owner.WatchMixes(laptop.ctx, connect.NewRequest(&apiv1.WatchMixesRequest{Mix: id}))
@@ -54,11 +60,6 @@ func TestCutOffAgentShowsNoMixThatItsStandbyCouldContradict(t *testing.T) {
 	}
 	requireNotActing(t, getCallError(studio, owner.ListMixes, &apiv1.ListLocalMixesRequest{IncludesForeign: true}))
 	require.NoError(t, getCallError(studio, owner.GetMix, &apiv1.MixSelector{Mix: "replicated-end"}))
-	listed, err := owner.ListMixes(laptop.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{Limit: 1}))
-	require.NoError(t, err)
-	require.Len(t, listed.Msg.GetMixes(), 1)
-	require.Equal(t, "replicated-end", listed.Msg.GetMixes()[0].GetMix().GetSpec().GetRequest().GetId())
-	require.Equal(t, "3", listed.Header().Get(agentclient.OmittedMixCountHeader))
 }
 
 func TestCutOffAgentShowsLiveMixesWhileItsStandbyIsOutOfSync(t *testing.T) {

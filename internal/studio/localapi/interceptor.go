@@ -30,7 +30,7 @@ type interceptor struct{ server *Server }
 
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	next = i.server.guardWidening(next)
-	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+	return i.server.repeatListAfterCutOff(func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		err = runUnaryHandler(ctx, func() (err error) {
 			if agentclient.FindProcedure(request.Spec().Procedure).Kind == agentclient.KindRestriction {
 				response, err = i.server.serveRestriction(ctx, request, next)
@@ -51,6 +51,20 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			message = response.Any()
 		}
 		return response, encodeError(cmp.Or(findTokenError(ctx), i.server.confirmAnswer(ctx, request.Spec().Procedure, message, err)))
+	})
+}
+
+// repeatListAfterCutOff repeats a ListMixes during which the agent has noticed that it is cut off, because the handler omits the
+// unconfirmable mixes only from then on.
+func (s *Server) repeatListAfterCutOff(serve connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		_, isList := request.Any().(*apiv1.ListLocalMixesRequest)
+		mayRepeat := isList && !s.config.Standby.IsCutOff()
+		response, err := serve(ctx, request)
+		if err != nil && mayRepeat && s.config.Standby.IsCutOff() {
+			return serve(ctx, request)
+		}
+		return response, err
 	}
 }
 
