@@ -50,12 +50,19 @@ func readStopMarker(home string) uint64 {
 	} else if info, err := entries[0].Info(); err != nil || !info.ModTime().Equal(markerTime.Add(stopMarkerOffset)) {
 		return 0
 	}
-	return parseBoundID(entries[0].Name(), combineTimes(readBirthTime(getDirectoryIDPath(home)), readModificationTime(getStampPath(home))))
+	// A backup may lack the stamp, but then has an earlier lease. A command can write a later one.
+	var leaseTime time.Time
+	content, _ := os.ReadFile(filepath.Join(getStopMarkerPath(home), entries[0].Name())) // An empty text is invalid.
+	if leaseTime.UnmarshalText(content) != nil || readModificationTime(getLeasePath(home)).Before(leaseTime) {
+		return 0
+	}
+	return parseBoundID(entries[0].Name(), combineTimes(home, readBirthTime(getDirectoryIDPath(home)), readModificationTime(getStampPath(home))))
 }
 
 // combineTimes includes the stamp's time, because the backup of a running home has no stop marker that could replace a later one.
-func combineTimes(birthTime, stampTime time.Time) uint64 {
-	return uint64(birthTime.UnixNano() + stampTime.UnixNano())
+// It includes the modification time of the ID's file, because a tool that keeps no times changes only that.
+func combineTimes(home string, birthTime, stampTime time.Time) uint64 {
+	return uint64(birthTime.UnixNano() + stampTime.UnixNano() + readModificationTime(getDirectoryIDPath(home)).UnixNano())
 }
 
 // idKeeper belongs to the process that has locked the home. Its failures only make a home with changed attributes count as a copy.
@@ -104,8 +111,8 @@ func (k *idKeeper) writeStopMarker() {
 	if k.updateStamp(); k.birthTime.IsZero() || k.stampTime.IsZero() || os.Mkdir(path, 0o700) != nil {
 		return
 	}
-	entryPath := filepath.Join(path, fmt.Sprintf(boundIDFormat, k.directoryID, combineTimes(k.birthTime, k.stampTime)))
-	if os.WriteFile(entryPath, nil, 0o600) == nil {
+	entryPath := filepath.Join(path, fmt.Sprintf(boundIDFormat, k.directoryID, combineTimes(k.home, k.birthTime, k.stampTime)))
+	if os.WriteFile(entryPath, readModificationTime(getLeasePath(k.home)).UTC().AppendFormat(nil, time.RFC3339Nano), 0o600) == nil {
 		_ = os.Chtimes(entryPath, time.Time{}, readBirthTime(path).Add(stopMarkerOffset))
 	}
 }
