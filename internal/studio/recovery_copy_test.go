@@ -32,7 +32,11 @@ func (s *testStudio) waitForFinalScan() {
 }
 
 func (s *testStudio) waitForCommittedScan() *policy.Policy {
-	s.waitForFinalScan()
+	coordinatortest.WaitUntil(s.t, "the log is synchronized during the final scan, which admits no pair otherwise", func() bool {
+		initial := s.agent.decisions.GetPolicy()
+		s.waitForFinalScan()
+		return initial.IsSynchronized && s.agent.decisions.GetPolicy().Session == initial.Session
+	})
 	require.NoError(s.t, s.agent.decisions.Synchronize(s.ctx))
 	return s.agent.decisions.GetPolicy()
 }
