@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +32,9 @@ import (
 
 // reportTimeout bounds one attempt to report to a new generation of the cluster.
 const reportTimeout = 30 * time.Second
+
+// maxPortRetryCount bounds the consecutive starts of a role that are repeated because its worker port was taken.
+const maxPortRetryCount = 3
 
 // roleRunner runs the roles of one home, one after another.
 type roleRunner struct {
@@ -67,6 +71,7 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 	r.config.Standby = r.home
 	r.config.gateway = newGateway(r.config, r.logger)
 	defer r.config.gateway.Close()
+	portRetryCount := 0
 	for role := r.home.RefreshRole(ctx); err == nil && ctx.Err() == nil; role = r.home.GetRole() {
 		r.config.WorkerListenAddress, r.config.LANListenAddress, err = r.home.ResolveListenAddresses(
 			config.WorkerListenAddress, cmp.Or(r.config.gateway.GetLANListenAddress(), config.LANListenAddress))
@@ -81,8 +86,23 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 		default:
 			r.reportToNewGeneration(ctx)
 		}
+		// A port that the owner has not chosen was free a moment ago, but any connection of this machine can take it.
+		isChosenHere := r.config.WorkerListenAddress != config.WorkerListenAddress
+		if isChosenHere && isListenError(err, r.config.WorkerListenAddress) && portRetryCount < maxPortRetryCount {
+			r.logger.Warn("the home chooses its worker port again", "error", err)
+			portRetryCount, err = portRetryCount+1, nil
+		} else {
+			portRetryCount = 0
+		}
 	}
 	return err
+}
+
+// isListenError reports whether err is the failure to listen at the port of address.
+func isListenError(err error, address string) bool {
+	failure, isNetworkError := errors.AsType[*net.OpError](err)
+	_, port, _ := net.SplitHostPort(address)
+	return isNetworkError && failure.Op == "listen" && strings.HasSuffix(fmt.Sprint(failure.Addr), ":"+port)
 }
 
 // runAgent hands the lease over when ctx ends or the agent fails.
