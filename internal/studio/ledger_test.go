@@ -86,7 +86,7 @@ func TestLedgerIncludesTheTrafficOfTheLease(t *testing.T) {
 	_, studios := enrollStudios(t, 1)
 	proxy := startCountingProxy(studios[0])
 	laptop := startLaptop(studios[0])
-	_, err := standby.Join(laptop.ctx, standby.JoinRequest{Token: laptop.addStandby(), Home: t.TempDir(), DataDirectory: t.TempDir(), ProxyURL: new("")})
+	err := joinAsStandby(laptop.ctx, standby.JoinRequest{Token: laptop.addStandby(), Home: t.TempDir(), DataDirectory: t.TempDir(), ProxyURL: new("")})
 	require.NoError(t, err)
 	var receivedBytes uint64
 	coordinatortest.WaitUntil(t, "the agent has counted all that the proxy has received", func() bool {

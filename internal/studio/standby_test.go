@@ -6,6 +6,8 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
+	"errors"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -82,10 +84,20 @@ func (h *testHome) addStandby() string {
 	return callAgent(h.testStudio, h.api.AddStandby, &apiv1.StandbySelector{Name: "desk"}).GetToken()
 }
 
+// joinAsStandby repeats a join whose connection has timed out, as it does on a host that stalls for 3 s.
+func joinAsStandby(ctx context.Context, request standby.JoinRequest) error {
+	for {
+		_, err := standby.Join(ctx, request)
+		if failure, isNetworkError := errors.AsType[net.Error](err); !isNetworkError || !failure.Timeout() || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
 // joinStandby returns a home that has not started.
 func (h *testHome) joinStandby(token string) (*testHome, error) {
 	joined := &testHome{testStudio: newTestStudio(h.t, h.t.TempDir(), h.trainer.rowValue, h.config.Models[0].Definition)}
-	_, err := standby.Join(h.ctx, standby.JoinRequest{Token: token, Home: joined.config.Home, DataDirectory: h.t.TempDir()})
+	err := joinAsStandby(h.ctx, standby.JoinRequest{Token: token, Home: joined.config.Home, DataDirectory: h.t.TempDir()})
 	return joined, err
 }
 

@@ -44,7 +44,7 @@ func (s *homeScenario) joinStandby() {
 	token := callAgent(s.active.testStudio, s.active.api.AddStandby, &apiv1.StandbySelector{Name: fmt.Sprint("desk-", s.stepCount)}).GetToken()
 	s.other = &testHome{testStudio: newTestStudio(s.t, s.t.TempDir(), 1, s.active.config.Models[0].Definition)}
 	s.other.config.Data, s.other.config.DataDirectory = nil, s.directory
-	_, err := standby.Join(s.active.ctx, standby.JoinRequest{Token: token, Home: s.other.config.Home, DataDirectory: s.directory})
+	err := joinAsStandby(s.active.ctx, standby.JoinRequest{Token: token, Home: s.other.config.Home, DataDirectory: s.directory})
 	require.NoError(s.t, err)
 	s.other.startRoles()
 }

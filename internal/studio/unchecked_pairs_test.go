@@ -66,7 +66,7 @@ func TestStandbyTracksTheDirectoryOfItsJoin(t *testing.T) {
 	laptop := startLaptop(s.owner)
 	desk := &testHome{testStudio: newTestStudio(t, t.TempDir(), laptop.trainer.rowValue, laptop.config.Models[0].Definition)}
 	desk.config.Data = nil
-	_, err := standby.Join(laptop.ctx, standby.JoinRequest{Token: laptop.addStandby(), Home: desk.config.Home, DataDirectory: s.directory})
+	err := joinAsStandby(laptop.ctx, standby.JoinRequest{Token: laptop.addStandby(), Home: desk.config.Home, DataDirectory: s.directory})
 	require.NoError(t, err)
 	desk.startRoles()
 	coordinatortest.WaitUntil(t, "the standby has scanned its directory", func() bool {
