@@ -269,9 +269,9 @@ func TestHistoryVerifies(t *testing.T) {
 
 func TestFixturesHoldNoKeyOrCertificate(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join("testdata", "*.zip"))
-	termsPaths, termsErr := filepath.Glob(filepath.Join(termsFixtureDirectory, "*.zip"))
-	require.NoError(t, errors.Join(err, termsErr))
-	for _, path := range slices.Concat(paths, termsPaths) {
+	nestedPaths, nestedErr := filepath.Glob(filepath.Join("testdata", "*", "*.zip"))
+	require.NoError(t, errors.Join(err, nestedErr))
+	for _, path := range slices.Concat(paths, nestedPaths) {
 		archive, err := zip.OpenReader(path)
 		require.NoError(t, err)
 		for _, file := range archive.File {
@@ -292,17 +292,20 @@ func decodeSketch(t *testing.T, encoded []byte) []uint8 {
 	return decoded.(*image.Gray).Pix
 }
 
-// readDeltaLedger returns the ledger without its overhead entries, which grow.
-func readDeltaLedger(t *testing.T, agent *studiotest.Agent) *apiv1.ReadLedgerResponse {
+func readLedger(t *testing.T, agent *studiotest.Agent) (entries []*apiv1.LedgerEntry) {
 	stream, err := agent.ReadLedger(coordinatortest.NewContext(t), connect.NewRequest(&apiv1.ReadLedgerRequest{}))
 	require.NoError(t, err)
 	defer stream.Close()
-	var entries []*apiv1.LedgerEntry
 	for stream.Receive() {
 		entries = append(entries, stream.Msg().GetEntries()...)
 	}
 	require.NoError(t, stream.Err())
-	return &apiv1.ReadLedgerResponse{Entries: slices.DeleteFunc(entries, func(entry *apiv1.LedgerEntry) bool {
+	return entries
+}
+
+// readDeltaLedger returns the ledger without its overhead entries, which grow.
+func readDeltaLedger(t *testing.T, agent *studiotest.Agent) *apiv1.ReadLedgerResponse {
+	return &apiv1.ReadLedgerResponse{Entries: slices.DeleteFunc(readLedger(t, agent), func(entry *apiv1.LedgerEntry) bool {
 		return entry.GetMix() == 0
 	})}
 }

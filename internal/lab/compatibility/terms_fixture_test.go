@@ -91,7 +91,8 @@ func TestWriteNewTermsFixture(t *testing.T) {
 		t.Skip("needs -new-terms-fixture")
 	}
 	directory := runUntilKilled(t, runTermsConsortium)
-	require.NoError(t, os.RemoveAll(styles.GetBaseDirectory(filepath.Join(directory, studioIDs[0])))) // One suffices.
+	require.NoError(t, os.RemoveAll(styles.GetBaseDirectory(filepath.Join(directory, studioIDs[0]))))                                // One suffices.
+	require.NoError(t, os.Remove(filepath.Join(pki.GetStateDirectory(filepath.Join(directory, studioIDs[1])), "data-directory-v1"))) // It has a path.
 	writeFixture(t, directory, filepath.Join(termsFixtureDirectory, *newTermsFixtureFlag+".zip"))
 }
 
