@@ -50,6 +50,20 @@ Random stalls reproduced few of the others, because their windows are short. So 
 | `TestOwnerApprovesAndVetoesMixes` and two others that count deltas | A slow mix adds a preview to the ledger | Failed after a stall of 10 s | They count rounds, and allow no entry of another mix |
 | Any test that stops a node | [The node blamed its disk for a pause](bugs/pause-reported-as-stalled-disk.md) | Failed after a stall of 10 s | In the product |
 
+## One test at a time
+
+The tests that one day had added or changed ran singly with the race detector: 16 to 20 processes on 6 to 8 cores, with 1, 2 or 8 threads each. Two in five were stopped for 1.5 to 4 s, several times.
+Unlike a whole package, a single test also shows the goroutines that outlast it.
+
+| Test | Cause | Wrong part | Fix |
+|---|---|---|---|
+| `TestVetoBesideAStandbyEndsTheDepositAtLevel4` | [A response overtook the feature level](bugs/veto-without-a-feature-level.md) | Product | The mix's level |
+| `TestRoundUnderATightBudgetStartsWithTheDelayedChange` | [A request outlasted its gateway](bugs/request-outlasts-its-gateway.md) | Product | `Close` cancels it |
+| `TestWaitingStandbyStoresRestrictions` | Inferred: [its worker port was taken](bugs/chosen-worker-port-is-taken.md) | Product | Another port |
+| `TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent` | In 5 of 67 runs, the last scan preceded the log's synchronization, so the backup had no admitted pair | Test | A scan within one synchronized session. None of 120 further runs failed. |
+| `TestRepetitionOfAnUnansweredRequestReturnsItsMix` | It held the downlink before the request, and a client that has timed out sends none | Test | It holds the downlink from the commit |
+| `TestRunningWorkerRefusesARemovedHome`, and each test that joins a standby | A stall exceeded the 3 s of a dial | Test | They repeat a dial that has timed out, and no other |
+
 ## Stalls that the race detector caused
 
 CI then refused a submission with 30 failures in `lab/privacy`, `studio` and `studio/web`. Nodes and agents of one process received nothing from each other for over 2 s, again and again.
@@ -90,6 +104,8 @@ The race detector drops a quarter of what is put into a `sync.Pool`, so a pool o
 
 ## Left
 
+- A command without an agent makes one attempt of 5 s, so a longer stall fails the tests that expect its confirmation.
+- A synchronization ends only once no restriction is left to report. On a starved host, the scans of a first import kept adding some, and it took 7 s.
 - Each stall of 2 s or more stops a cluster's logical clock for 5 s, by design. With a stall of 1 to 3 s every 2 s on average, tests that wait for a studio to become offline took over
   100 s, and `TestEarlierHomeDoesNotUndoALaterWithdrawal` and `TestClonedAgentIsFencedUntilTheOriginalStops` exceeded their 2 minutes.
 - In the tests of `studio`, one timeout of 2 minutes still bounds all calls that use a studio's `ctx`.
