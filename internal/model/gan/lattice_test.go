@@ -46,6 +46,19 @@ func drawDots(x, y int) float32 {
 	return 0.8 * plane.ConvertBool(math.Hypot(float64(x%16)-7.5, float64(y%16)-7.5) < 3.5)
 }
 
+// drawStaggeredDots draws a nearly hexagonal lattice with the frequencies (4, 2) and (-4, 3) per 48 pixels.
+func drawStaggeredDots(x, y int) float32 {
+	const radius = 2.8
+	_, first := math.Modf(float64(4*x+2*y) / 48)
+	_, second := math.Modf(float64(-4*(x%48-48)+3*y) / 48)
+	distance := math.Inf(1)
+	for corner := range 4 {
+		u, v := first-float64(corner%2), second-float64(corner/2)
+		distance = min(distance, 2.4*math.Hypot(3*u-2*v, 4*u+4*v))
+	}
+	return 0.9 * plane.Clamp(float32(radius+0.5-distance), 0, 1)
+}
+
 func drawCrossHatch(x, y int) float32 { return plane.ConvertBool(x%8 == 0 || y%8 == 0) }
 
 func newTinyColorWorkspace(t *testing.T) *workspace {
@@ -84,6 +97,7 @@ func TestLatticeHasTheShapeAndSignOfItsPattern(t *testing.T) {
 	for name, pattern := range map[string]patternDrawer{
 		"checks":             drawChecks,
 		"dots":               drawDots,
+		"staggered dots":     drawStaggeredDots,
 		"white dots on dark": func(x, y int) float32 { return 0.8 - drawDots(x, y) },
 		"dark dots on gray":  func(x, y int) float32 { return 0.3 + 0.7*drawDots(x, y) },
 	} {

@@ -56,20 +56,37 @@ func (s *Spectrum) measureLattice(variances []float32, first, second int) (ampli
 	return amplitudes, mixedSum
 }
 
-// recoverPhases returns a plane with amplitudes. It has the phases of the two-tone pattern whose amplitudes are nearest, of those that
-// a threshold cuts from the sum of the waves first and second: checks at the lowest threshold, and dots at the others.
-func (s *Spectrum) recoverPhases(amplitudes []float32, first, second int) plane.Plane {
-	const thresholdCount, maxWaveSum = 10, 2
-	waves := plane.Generate(s.size, s.size, func(x, y int) (sum float32) {
-		for _, fundamental := range []int{first, second} {
-			cyclesX, cyclesY := s.getCycles(fundamental) // Half a pixel puts the edges of checks between the pixels.
-			sum += float32(math.Cos(2 * math.Pi * (cyclesX*(float64(x)+0.5) + cyclesY*(float64(y)+0.5)) / float64(s.size)))
+// listTwoTonePatterns returns the patterns that a threshold cuts from the sum of the waves first and second: checks at the lowest
+// threshold, and dots at the others. Staggered dots are round only with a third wave, of the sum or the difference of both frequencies.
+func (s *Spectrum) listTwoTonePatterns(first, second int) (patterns []plane.Plane) {
+	const thresholdCount = 10
+	firstX, firstY := s.getCycles(first)
+	secondX, secondY := s.getCycles(second)
+	generateWave := func(firstOrder, secondOrder float64) plane.Plane {
+		cyclesX, cyclesY := firstOrder*firstX+secondOrder*secondX, firstOrder*firstY+secondOrder*secondY
+		return plane.Generate(s.size, s.size, func(x, y int) float32 { // Half a pixel puts the edges of checks between the pixels.
+			return float32(math.Cos(2 * math.Pi * (cyclesX*(float64(x)+0.5) + cyclesY*(float64(y)+0.5)) / float64(s.size)))
+		})
+	}
+	appendPatterns := func(waves plane.Plane, waveCount float32) {
+		for level := range thresholdCount {
+			patterns = append(patterns, waves.SelectAbove(waveCount*float32(level)/thresholdCount))
 		}
-		return sum
-	})
+	}
+	addValues := func(first, second float32) float32 { return first + second }
+	waves := generateWave(1, 0).CombineValues(generateWave(0, 1), addValues)
+	appendPatterns(waves, 2)
+	for _, sign := range []float64{1, -1} {
+		appendPatterns(waves.CombineValues(generateWave(1, sign), addValues), 3)
+	}
+	return patterns
+}
+
+// recoverPhases returns a plane with amplitudes. It has the phases of the one of listTwoTonePatterns whose amplitudes are nearest.
+func (s *Spectrum) recoverPhases(amplitudes []float32, first, second int) plane.Plane {
 	transform, nearest, maxCorrelation := nn.NewHartley(s.size), plane.New(s.size, s.size), 0.0
-	for level := range thresholdCount {
-		coefficients, rescaled := waves.SelectAbove(maxWaveSum*float32(level)/thresholdCount).Values, plane.New(s.size, s.size)
+	for _, pattern := range s.listTwoTonePatterns(first, second) {
+		coefficients, rescaled := pattern.Values, plane.New(s.size, s.size)
 		transform.TransformImage(coefficients, coefficients)
 		coefficients[0] = 0
 		for index, amplitude := range amplitudes {
