@@ -100,6 +100,9 @@ func (c *Config) planShortTraining(spectrum *network.Spectrum) decoderPlan {
 		plan.isNoiseless, plan.stepCount, plan.passCount = true, c.GeneratorStepCount*2/5, 4
 	case spectrum.IsPeriodic(): // Its planes already have the spectrum. With the full weight, a hatch is 10% further from its style.
 		plan.momentum, plan.spectrumWeight = 0.5, plan.spectrumWeight/2
+		if spectrum.HasDisplacedLines() { // Their plane is a hatch, whose other lines only the critic removes.
+			plan.criticWeightFactor *= 3
+		}
 	case contrast < grainContrast: // The spectral loss grows with the square of the contrast, so a pencil's grain would fade.
 		plan.spectrumWeight *= float32(grainContrast * grainContrast / (contrast * contrast))
 	}

@@ -53,3 +53,14 @@ func TestSpectralLossIsWeakerForAHatchAndStrongerForGrain(t *testing.T) {
 	require.Less(t, getWeight(drawCrossHatch), stippleWeight)
 	require.Greater(t, getWeight(func(int, int) float32 { return 0.4 + 0.15*random.Float32() }), 5*stippleWeight)
 }
+
+func TestCriticIsStrongerForADisplacedSeamThanForAHatch(t *testing.T) {
+	config, _ := GetConfig("sketch128-v3")
+	getWeight := func(period int) float32 {
+		style := patternDrawer(func(x, _ int) float32 { return plane.ConvertBool(x%period < 2) })
+		spectrum := style.measureSpectrum(48)
+		clear(spectrum.LogVariances.Values[:4]) // A seam moves by a few pixels, so the lowest frequencies do not vary.
+		return config.planShortTraining(spectrum).criticWeightFactor
+	}
+	require.Greater(t, getWeight(48), 2*getWeight(12))
+}

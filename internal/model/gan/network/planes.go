@@ -94,6 +94,20 @@ func (s *Spectrum) IsPeriodic() bool {
 	return s.HasRandomStrokes() && hasDominantFrequency(variances)
 }
 
+// HasDisplacedLines reports whether the periodic strokes are a few straight lines at uncertain positions, such as a center seam. Unlike
+// a hatch, they have much variance between their harmonics.
+func (s *Spectrum) HasDisplacedLines() bool {
+	const minGapRatio = 0.2 // Seams have 0.32 to 0.39, and hatches up to 0.08.
+	const minCycleCount = 3 // Below it, the gap is a neighbor of the fundamental.
+	variances := s.ComputeVariances()
+	variances[0] = 0
+	fundamental := s.findFundamental(variances)
+	x, y := s.getCycles(fundamental)
+	getIndex := func(cycles float64) int { return (int(math.Round(1.5*cycles)) + s.size) % s.size }
+	return s.IsPeriodic() && math.Hypot(x, y) >= minCycleCount &&
+		variances[getIndex(y)*s.size+getIndex(x)] >= minGapRatio*variances[fundamental]
+}
+
 // getCycles returns the signed cycle counts per plane of frequency index.
 func (s *Spectrum) getCycles(index int) (x, y float64) {
 	return float64((index+s.size/2)%s.size - s.size/2), float64((index/s.size+s.size/2)%s.size - s.size/2)
