@@ -54,3 +54,12 @@ The commands of docs/real-photos.md ran alternately, three times each, on one se
 The fineliner's median style distance fell from 0.16 to 0.11, and its gray share rose from 0.008 to 0.014. Its training changed in
 bugs/fineliner-dots.md; that change was not measured alone here. The other medians are within 0.01 of each other. The counts under the two pages'
 limits, and the figures of 1dd2685, were not measured again. bugs/rule-lost-with-large-groups.md has the later cost for a color style of several hands.
+
+## The fixes after b98bf908
+
+`scenarios/peak.json` at 16 pixels on an idle 32-core machine, alternately. Every mix completed, none was marked poor, and every history verified.
+
+| Commit | p99, s | Passing blends |
+|---|---|---|
+| b98bf908 | 1.00, 0.97, 0.90 | 295, 297, 298 |
+| 2a6884cf | 0.95, 0.96, 0.94 | 295, 296, 296 |

@@ -115,3 +115,9 @@ A model that wrote none of them planted 14 bugs. Eight were found at once. The o
 
 The checker is looser in one respect. It accepts any deposit that is not standing after a first list, if a list before the use has the whole cohort. The coordinator keeps only one whose grant a mix
 awaits, which no history shows. A use by a cohort that the owner has not listed is still reported.
+
+## The proportions of the Python client
+
+`test_proportions_give_the_shape_that_draw_gives` failed at 8.2% against its limit of 8% after the teacher's training had changed. The drawing code was not the cause: b98bf908 gives the same
+figure for the same sample. The sample still had a haze, which Go traces as thin dark lines, and the result depended on the processor (1.7% without AVX-512).
+The set-up now removes the haze. The difference is 0.6 to 1.2% on both processor types, and the limit fell to 6%.

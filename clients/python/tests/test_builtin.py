@@ -44,8 +44,8 @@ def test_proportions_give_the_shape_that_draw_gives(samples: Path, executable: P
         header = json.loads(file.metadata()["sketchmix_generator"])
     tensors = safetensors.torch.load_file(samples / "sketch256-v3.safetensors")
     # A briefly trained teacher draws blurred lines in a haze, which have no definite bounding box.
-    tensors["style.a.teacher.output.weight"] *= 4
-    tensors["style.a.teacher.output.bias"] = 4 * tensors["style.a.teacher.output.bias"] - 1.5
+    tensors["style.a.teacher.output.weight"] *= 8
+    tensors["style.a.teacher.output.bias"] = 8 * tensors["style.a.teacher.output.bias"] - 6
     header["members"][0] |= {"proportions": terms, "weight": 20}
     metadata = {"sketchmix_generator": json.dumps(header), "sketchmix_model": header["model"]}
     safetensors.torch.save_file(tensors, tmp_path / "mix.safetensors", metadata)
@@ -56,7 +56,7 @@ def test_proportions_give_the_shape_that_draw_gives(samples: Path, executable: P
     generator = load_generator(tmp_path / "mix.safetensors")
     actual, aligned = fill_rows(generator.draw_sketch(photo, is_aligned=False)), fill_rows(generator.draw_sketch(photo))
     # The pen is 10 pixels wide, and only Go keeps that width.
-    assert (actual != expected).sum() < 0.08 * expected.sum() < (aligned != expected).sum() / 2
+    assert (actual != expected).sum() < 0.06 * expected.sum() < (aligned != expected).sum() / 3
 
 
 def fill_rows(ink: np.ndarray) -> np.ndarray:
