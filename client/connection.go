@@ -128,6 +128,16 @@ func (c *Client) IsConnected() bool {
 	return c.supervisor != nil && c.supervisor.connection != nil && c.supervisor.connection.ctx.Err() == nil
 }
 
+// GetOutageDuration returns how long the client has tried to connect without success. It is 0 while the client is connected.
+func (c *Client) GetOutageDuration() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.supervisor == nil || c.supervisor.disconnectTime.IsZero() {
+		return 0
+	}
+	return time.Since(c.supervisor.disconnectTime)
+}
+
 func (c *connection) performHandshake(
 	ctx context.Context, socket net.Conn, config *tls.Config, pingInterval time.Duration,
 ) error {

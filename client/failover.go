@@ -43,9 +43,11 @@ type supervisor struct {
 	ctx  context.Context
 	stop context.CancelCauseFunc
 
-	// The client's mutex guards these two.
+	// The client's mutex guards these three.
 	connection  *connection
 	reconnected chan struct{} // closed and replaced when connection changes
+	// disconnectTime is when the last connection failed or the supervisor started. It is zero while a connection is in use.
+	disconnectTime time.Time
 
 	// Only run, or the watchSilence that it waits for and its earlyDial, uses these.
 	failures           map[string]error // by address, since the last backoff or stable connection
@@ -69,7 +71,7 @@ func (c *Client) startSupervisor() *supervisor {
 	defer c.mutex.Unlock()
 	if c.supervisor == nil || c.supervisor.ctx.Err() != nil {
 		started := &supervisor{
-			client: c, reconnected: make(chan struct{}), failures: map[string]error{}, roundTripTime: initialRoundTrip,
+			client: c, reconnected: make(chan struct{}), failures: map[string]error{}, roundTripTime: initialRoundTrip, disconnectTime: time.Now(),
 		}
 		started.ctx, started.stop = context.WithCancelCause(c.ctx)
 		c.supervisor = started
@@ -168,10 +170,15 @@ func (s *supervisor) raiseBackoff(backoff time.Duration) time.Duration {
 // useConnection publishes conn to the calls, and runs the session on it until it fails.
 func (s *supervisor) useConnection(conn *connection) error {
 	s.client.mutex.Lock()
-	s.connection = conn
+	s.connection, s.disconnectTime = conn, time.Time{}
 	close(s.reconnected)
 	s.reconnected = make(chan struct{})
 	s.client.mutex.Unlock()
+	defer func() {
+		s.client.mutex.Lock()
+		defer s.client.mutex.Unlock()
+		s.disconnectTime = time.Now()
+	}()
 	for {
 		if err := s.client.runStream(conn); !errors.Is(err, errResubscribe) {
 			return err

@@ -198,7 +198,8 @@ func (s *agentService) ListPartners(
 		if query.Page.Size = maxFetchedPartnerCount; requested.GetSize() > 0 {
 			query.Page.Size = min(query.Page.Size, requested.GetSize()-uint32(len(partners)))
 		}
-		response, err := s.fetchPage(ctx, query)
+		response, err := queryWhileReachable(ctx, s.client.GetOutageDuration,
+			func(ctx context.Context) (*apiv1.ListPartnersResponse, error) { return s.fetchPage(ctx, query) })
 		if err != nil {
 			return nil, err
 		}

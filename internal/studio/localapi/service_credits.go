@@ -13,10 +13,12 @@ import (
 func (s *agentService) ListCredits(
 	ctx context.Context, request *connect.Request[apiv1.ListCreditsRequest],
 ) (*connect.Response[apiv1.ListCreditsResponse], error) {
-	return buildResponse(callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable,
-		func(ctx context.Context) (*apiv1.ListCreditsResponse, error) {
-			return s.client.ListCredits(ctx, request.Msg)
-		}))
+	return buildResponse(queryWhileReachable(ctx, s.client.GetOutageDuration, func(ctx context.Context) (*apiv1.ListCreditsResponse, error) {
+		return callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable,
+			func(ctx context.Context) (*apiv1.ListCreditsResponse, error) {
+				return s.client.ListCredits(ctx, request.Msg)
+			})
+	}))
 }
 
 // creditSketches counts each sketch that a program has drawn, and those of a page once. Only browsers send Sec-Fetch-Mode.
