@@ -25,7 +25,8 @@ const (
 type LocalStyle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the default style.
-	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// In the response of a home without an agent, it covers only the pairs that an agent has scanned.
 	PairCount uint32 `protobuf:"varint,2,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
 	// Opaque. It changes when the pairs that training reads do. 0 while the style is not usable.
 	Revision uint64   `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`

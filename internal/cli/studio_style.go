@@ -154,8 +154,12 @@ func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
 		if count := style.GetTrainedPairCount(); count > 0 && count < style.GetPairCount() && style.GetActivity() == "" {
 			notes = append(notes, fmt.Sprintf("Style %s was trained on a sample of %d of its %d pairs.", name, count, style.GetPairCount()))
 		}
+		var pairCount any = style.GetPairCount()
+		if style.GetActivity() == agentclient.ActivityWaitingForAgent {
+			pairCount = "-"
+		}
 		rows = append(rows, []any{
-			name, style.GetPairCount(), formatRevision(style.GetRevision()), enrollment.DescribeSharing(style.GetSharing()),
+			name, pairCount, formatRevision(style.GetRevision()), enrollment.DescribeSharing(style.GetSharing()),
 			cmp.Or(style.GetProblem(), style.GetActivity(), "ready"),
 		})
 		if sharing := style.GetSharing(); sharing.IsShared() && !sharing.GetRequiresApproval() &&

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 func TestStyleListCallsNoEarlierRevisionASample(t *testing.T) {
@@ -16,4 +17,11 @@ func TestStyleListCallsNoEarlierRevisionASample(t *testing.T) {
 		require.NoError(t, printStyles(&output, &apiv1.ListStylesResponse{Styles: []*apiv1.LocalStyle{style}}))
 		require.Equal(t, isSample, strings.Contains(output.String(), "a sample of"), output.String())
 	}
+}
+
+func TestStyleWithoutAnAgentHasNoPairCount(t *testing.T) {
+	var output strings.Builder
+	style := &apiv1.LocalStyle{Name: "flats", PairCount: 1, Activity: agentclient.ActivityWaitingForAgent}
+	require.NoError(t, printStyles(&output, &apiv1.ListStylesResponse{Styles: []*apiv1.LocalStyle{style}}))
+	require.Regexp(t, `flats +- +- +none +waiting for the agent`, output.String())
 }

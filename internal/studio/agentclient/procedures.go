@@ -29,6 +29,9 @@ const (
 // consortium, and otherwise "false".
 const ConfirmedHeader = "Sketchmix-Confirmed"
 
+// ActivityWaitingForAgent is LocalStyle.Activity in a home without an agent. PairCount then covers only the pairs of the last scan.
+const ActivityWaitingForAgent = "waiting for the agent"
+
 // RestrictionTagHeader is in an owner's response of GetStatus, and changes with each restriction. A request for which CanWiden is true
 // widens nothing if it has another value, so that a late one undoes no restriction.
 const RestrictionTagHeader = "Sketchmix-Restriction-Tag"

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/catalog"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -24,7 +25,7 @@ func (h homeService) serveStyleInHome(ctx context.Context, restrict func(Home) (
 		return err
 	}, func(current *policy.Policy, _ outcome) *apiv1.ListStylesResponse {
 		return &apiv1.ListStylesResponse{Styles: []*apiv1.LocalStyle{{
-			Name: style, Sharing: policy.ExtractStyle(current.Sharing, style), Activity: "waiting for the agent",
+			Name: style, Sharing: policy.ExtractStyle(current.Sharing, style), Activity: agentclient.ActivityWaitingForAgent,
 			PairCount: uint32(len(current.Membership.ListContentIDsInUse(style))),
 		}}}
 	})
