@@ -96,7 +96,8 @@ Requesters that have received its style keep it. The command lists them.`,
 				return err
 			}
 			if *isJSON {
-				return writeJSON(command.OutOrStdout(), response)
+				// Only an agent sets reported_holders, so an empty list would be untrue here.
+				return writeJSON(command.OutOrStdout(), map[string][]string{"style_holders": append([]string{}, response.GetStyleHolders()...)})
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Removed %s and deleted its style heads. "+
 				"Studios that already hold its style: %s.\n",

@@ -33,7 +33,8 @@ func newStudioLeaveCommand() *cobra.Command {
 			_, err := fmt.Fprintf(output, "%s has left the consortium. Studios that already hold its style: %s.\n",
 				call.arguments[0], cmp.Or(strings.Join(response.GetStyleHolders(), ", "), "none"))
 			if reported := response.GetReportedHolders(); err == nil && len(reported) > 0 {
-				_, err = fmt.Fprintf(output, "Further studios that state so, in reports that nobody can verify: %s.\n", strings.Join(reported, ", "))
+				_, err = fmt.Fprintf(output, "These studios state that they received a style in mixes that a restore of the coordinator has lost: %s. "+
+					"Nobody can verify that.\n", strings.Join(reported, ", "))
 			}
 			return err
 		})

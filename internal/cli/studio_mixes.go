@@ -31,8 +31,8 @@ func newStudioMixesCommand() *cobra.Command {
 		response, err := query.listMixes(call)
 		return printResponse(call, response, err, func(_ io.Writer, response *apiv1.ListLocalMixesResponse) error {
 			if count := response.GetReportedDeliveryCount(); count > 0 {
-				call.printNotice("The list lacks %d of the mixes that a restore of the coordinator has lost, for which only their requesters vouch. "+
-					"`sketchmix studio uses` shows their statements.", count)
+				call.printNotice("Other studios state that they received a style in mixes that a restore of the coordinator has lost, %d in all. "+
+					"Nobody can verify that, so this list omits them; see `sketchmix studio uses`.", count)
 			}
 			return printOwnerMixes(call, response.GetMixes())
 		})

@@ -15,3 +15,6 @@ The owner drops a report if no record of its log has ever shared that style with
 A home that was rolled back to a disk image together with the cluster drops a true report for a consent that both have lost.
 
 **Tests.** `TestReportsOfLostMixesAreOnlyStatementsOfTheirRequesters` replaces the expected failure. `TestReportedDeliveriesAreBoundedAndExpire`.
+
+**Later.** On real processes, `studio leave` printed the holders as "none", and then "Further studios that state so", which read as the opposite. It and `studio mixes` now use the words of `studio uses`.
+`admin studio remove --json` printed an empty `reported_holders`, which only an agent fills. It omits that field again (`TestAdministratorAndOwnerCommands`).
