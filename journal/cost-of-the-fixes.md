@@ -63,3 +63,12 @@ limits, and the figures of 1dd2685, were not measured again. bugs/rule-lost-with
 |---|---|---|
 | b98bf908 | 1.00, 0.97, 0.90 | 295, 297, 298 |
 | 2a6884cf | 0.95, 0.96, 0.94 | 295, 296, 296 |
+
+The same peak with real photos at 256 pixels, on an otherwise idle 32-core machine, alternately. Again every mix completed, none was marked poor, and every history verified.
+
+| Commit | p50, s | p99, s | Bound from the tasks' times, s |
+|---|---|---|---|
+| b98bf908 | 0.60, 0.59, 0.60 | 2.26, 2.15, 2.39 | 1.62, 1.72, 1.71 |
+| 1b33ce64 | 0.64, 0.64, 0.63 | 2.61, 2.68, 2.68 | 1.92, 2.07, 2.04 |
+
+So the median p99 rose by 18%. The bound rose as much, and 16 pixels are unchanged, which points to the requester's longer trainings of hatches, checks and grain. They were not switched off one by one.

@@ -67,3 +67,8 @@ With those three rules tightened, no command in a home during its power loss, an
 
 Built-in deposits have at most 27 KB, so only live deltas exceeded 32 KiB. No run reached the hourly sweep, the lifetime of a grant, 30 days without contact or the limits on deposits. The record
 cannot show A6, A8, A9, B6, the time bounds of B3 and C1, the order of C12, the raw protocol of D2 to D5, or the terms, credits and privacy of E11 to E16, E19 and E20.
+
+## Repetition after the fixes
+
+Both runs had all twelve loads and the tightened rules. At 05b0f8a5, one of 542 styles at 16 pixels was nearer to another style's spectrum than to its own (1.24 against 1.31). That matches
+the faint cross-hatch of K4, but the sketch was not viewed. At 1b33ce64 no rule was violated: the three core loads had 697 mixes and 150 faults, and the longest of 11 takeovers took 12.6 s.

@@ -121,3 +121,8 @@ awaits, which no history shows. A use by a cohort that the owner has not listed 
 `test_proportions_give_the_shape_that_draw_gives` failed at 8.2% against its limit of 8% after the teacher's training had changed. The drawing code was not the cause: b98bf908 gives the same
 figure for the same sample. The sample still had a haze, which Go traces as thin dark lines, and the result depended on the processor (1.7% without AVX-512).
 The set-up now removes the haze. The difference is 0.6 to 1.2% on both processor types, and the limit fell to 6%.
+
+## Repetitions after a stall, and reports of lost mixes
+
+A model that wrote none of them read the test changes of 3403746b, 29b0a3b4, efb9230b and 031d5644. The first three keep every assertion, and repeat only after a network timeout or wait for a later
+state. The last expects a statement instead of a mix record, as the fix intends, and checks its requester, mix and revision.
