@@ -3,8 +3,11 @@ package backup
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,12 +16,15 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/decisions/decisionstest"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
+	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 func TestOldBackupEnablesNoModelThatTheHomeHasDisabled(t *testing.T) {
@@ -33,6 +39,38 @@ func TestOldBackupEnablesNoModelThatTheHomeHasDisabled(t *testing.T) {
 		for range 2 {
 			restoreHome(t, archive, restoredHome)
 			require.Equal(t, isEnabled, len(external.ListMissingModelFiles(restoredHome, "a")) == 0)
+		}
+	}
+}
+
+func TestOldBackupRevivesNoTokenSessionOrWorker(t *testing.T) {
+	t.Parallel()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	encodeHash := func(token string) string { return base64.StdEncoding.EncodeToString(agentclient.HashToken(token)) }
+	// writeAccess writes the files of 88e3997, with the given sessions of the first name.
+	writeAccess := func(names []string, sessions string) {
+		var accounts, workers []string
+		for _, name := range names {
+			accounts = append(accounts, fmt.Sprintf(`{"name": %q, "token_hash": %q, "sessions": [%s]}`, name, encodeHash(name), sessions))
+			workers, sessions = append(workers, fmt.Sprintf(`{"name": %q, "key_fingerprint": %q}`, name, encodeHash(name))), ""
+		}
+		writeFile(t, getIdentityPath(home, "accounts.json"), `{"format_version": 3, "accounts": [`+strings.Join(accounts, ",")+`]}`)
+		writeFile(t, getIdentityPath(home, "workers.json"), `{"format_version": 2, "workers": [`+strings.Join(workers, ",")+`]}`)
+	}
+	writeAccess([]string{"kept", "removed"}, strconv.Quote(encodeHash("session")))
+	archive := archiveHome(t, home)
+	writeAccess([]string{"kept"}, "")
+	for restoredHome, isNew := range map[string]bool{home: false, t.TempDir(): true} {
+		for range 2 {
+			restoreHome(t, archive, restoredHome)
+			for token, isExpected := range map[string]bool{"kept": true, "removed": isNew, "session": isNew} {
+				assert.Equal(t, isExpected, isTokenValid(t, restoredHome, token), "token %q, new home %t", token, isNew)
+			}
+			require.NoError(t, useRecords(restoredHome, func(tables *records.Store) error {
+				workers, err := workerport.WorkerTable.List(tables)
+				assert.Len(t, workers, map[bool]int{false: 1, true: 2}[isNew], "new home %t", isNew)
+				return err
+			}))
 		}
 	}
 }

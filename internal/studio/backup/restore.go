@@ -116,9 +116,11 @@ func (r *RestoreResult) mergeRecords(staging, home string, source, destination *
 		migrate.AttributeMixes(archived, source, true), migrate.AttributeMixes(tables, destination, false)); err != nil {
 		return err
 	}
+	mayHaveRevoked := !IsRestoredCopy(home)
 	err = tables.Update(func(batch *records.Batch) error {
 		for _, record := range archived.ListRecords() {
-			if record.Table != store.SummaryTable.GetName() {
+			isOmitted := record.Table == store.SummaryTable.GetName() || (mayHaveRevoked && migrate.MayBeRevoked(record, batch))
+			if !isOmitted {
 				batch.Merge(record)
 			}
 		}

@@ -24,12 +24,12 @@ type Worker struct {
 	StudioKeyFingerprint []byte `json:"studio_key_fingerprint"`
 }
 
-// workerTable has Worker.KeyFingerprint in hexadecimal as its keys.
-var workerTable = records.NewTable[Worker]("workers").WithFinalDeletion()
+// WorkerTable has Worker.KeyFingerprint in hexadecimal as its keys.
+var WorkerTable = records.NewTable[Worker]("workers").WithFinalDeletion()
 
 // PutWorker admits worker, unless it has been revoked.
 func PutWorker(batch *records.Batch, worker Worker) {
-	workerTable.Put(batch, hex.EncodeToString(worker.KeyFingerprint), worker)
+	WorkerTable.Put(batch, hex.EncodeToString(worker.KeyFingerprint), worker)
 }
 
 // Registry is safe for concurrent use. A request that it refuses is an *apiv1.Refusal.
@@ -59,11 +59,11 @@ func OpenRegistry(store *records.Store, studioKeyFingerprint []byte) (*Registry,
 
 // deleteRevokedWorkers ends the workers that a merge has added after the revocation of their name.
 func deleteRevokedWorkers(batch *records.Batch) {
-	workers, _ := workerTable.List(batch) // updateLocked reports an invalid record.
+	workers, _ := WorkerTable.List(batch) // updateLocked reports an invalid record.
 	isRevoked := access.NewNameCheck(batch, access.Workers)
 	for key, worker := range workers {
-		if isRevoked(worker.Name, records.FindRecord(batch, workerTable.GetName(), key)) {
-			workerTable.Delete(batch, key)
+		if isRevoked(worker.Name, records.FindRecord(batch, WorkerTable.GetName(), key)) {
+			WorkerTable.Delete(batch, key)
 			batch.UseReserve()
 		}
 	}
@@ -132,7 +132,7 @@ func (r *Registry) RevokeWorker(name string) error {
 	defer r.mutex.Unlock()
 	return r.updateLocked(func(batch *records.Batch) {
 		for _, worker := range revoked {
-			workerTable.Delete(batch, hex.EncodeToString(worker.KeyFingerprint))
+			WorkerTable.Delete(batch, hex.EncodeToString(worker.KeyFingerprint))
 		}
 		access.RevokeName(batch, access.Workers, name)
 		batch.UseReserve()
@@ -194,7 +194,7 @@ func (r *Registry) findIndex(name string) int {
 func (r *Registry) updateLocked(fill func(*records.Batch)) error {
 	return r.store.Update(func(batch *records.Batch) error {
 		fill(batch)
-		workers, err := workerTable.ListInWriteOrder(batch)
+		workers, err := WorkerTable.ListInWriteOrder(batch)
 		isSuspended, suspensionErr := access.NewSuspensionCheck(batch, access.Workers)
 		var admitted, suspended []Worker
 		for _, worker := range workers {
