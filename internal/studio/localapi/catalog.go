@@ -95,7 +95,9 @@ func (s *Server) storePage(fetch partnerFetch, request *apiv1.ListPartnersReques
 func (s *Server) fetchPartners(ctx context.Context, studios []string) error {
 	for {
 		count := min(len(studios), maxFetchedPartnerCount)
-		_, err := s.fetchPage(ctx, &apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios[:count]})
+		_, err := queryBeforeChange(ctx, s.client.GetOutageDuration, func(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
+			return s.fetchPage(ctx, &apiv1.ListPartnersRequest{ListsOnlyNamed: true, Studios: studios[:count]})
+		})
 		if studios = studios[count:]; err != nil || len(studios) == 0 {
 			return err
 		}

@@ -36,3 +36,12 @@ func queryWhileReachable[T any](ctx context.Context, getOutageDuration func() ti
 	}
 	return result, err
 }
+
+// queryBeforeChange is queryWhileReachable for the query with which a change begins. It outlasts any outage below coordinatorTimeout.
+// In a longer one it still waits for maxQueryOutage, because the client may not have noticed the coordinator's return yet.
+func queryBeforeChange[T any](ctx context.Context, getOutageDuration func() time.Duration, query func(context.Context) (T, error)) (T, error) {
+	startTime := time.Now()
+	return queryWhileReachable(ctx, func() time.Duration {
+		return min(time.Since(startTime), getOutageDuration()-(coordinatorTimeout-maxQueryOutage))
+	}, query)
+}

@@ -50,3 +50,19 @@ func TestSlowQueryOutlastsAShortOutage(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestQueryOfAChangeWaitsOnlyForTheRestOfTheOutagesTimeout(t *testing.T) {
+	for outage, expectedWait := range map[time.Duration]time.Duration{
+		0: coordinatorTimeout, 10 * time.Second: coordinatorTimeout - 10*time.Second, time.Hour: maxQueryOutage,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			getOutageDuration := func() time.Duration { return outage + time.Since(startTime) }
+			_, err := queryBeforeChange(t.Context(), getOutageDuration, func(ctx context.Context) (int, error) {
+				return 0, clock.Sleep(ctx, time.Hour)
+			})
+			require.True(t, hasErrorCode(err, codeCoordinatorUnavailable), "error: %v", err)
+			require.Equal(t, expectedWait, time.Since(startTime), "outage: %s", outage)
+		})
+	}
+}
