@@ -95,3 +95,16 @@ func TestPickerDrawsSamplesWithTheLargestModel(t *testing.T) {
 	page.WaitUntil("globalThis.drawnMix")
 	require.Equal(t, "#1", browsertest.Evaluate[string](page, "drawnMix"))
 }
+
+func TestPickerDrawsSamplesOfOwnStylesWithoutTheListOfPartners(t *testing.T) {
+	t.Parallel()
+	page, paris := openTrial(t)
+	paris.RequireFinalState("#1", apiv1.MixState_MIX_STATE_COMPLETE)
+	page.Click("nav a", "Kept sketches")
+	page.WaitForCount(".new-mix", "", 0)
+	browsertest.Evaluate[any](page, `((originalFetch) => (globalThis.fetch = (url, options) => {
+		if (url.endsWith("/Draw")) globalThis.sampledStudio = JSON.parse(options.body).weights[0].studio;
+		return url.endsWith("/ListPartners") ? new Promise(() => {}) : originalFetch(url, options);
+	}))(fetch), location.hash = "#/new"`)
+	page.WaitUntil(`globalThis.sampledStudio === "paris"`)
+}

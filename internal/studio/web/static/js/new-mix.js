@@ -151,7 +151,7 @@ export function createNewMixView(session, signal) {
     runSampleTask();
   }
 
-  const runSampleTask = createCoalescedTask(() => drawNewSamples().catch(() => {}));
+  const runSampleTask = createCoalescedTask(drawNewSamples);
 
   async function drawNewSamples() {
     const entries = listEntries().filter((entry) => !sampledLabels.has(entry.label));
@@ -160,6 +160,8 @@ export function createNewMixView(session, signal) {
     await drawSamples(entries, signal, (label, pngs) => {
       samplesByLabel.set(label, pngs);
       renderEntries();
+    }).catch(() => {
+      for (const { label } of entries) if (!samplesByLabel.has(label)) sampledLabels.delete(label); // The next list retries them.
     });
   }
 
@@ -193,6 +195,7 @@ export function createNewMixView(session, signal) {
   });
   handleSubmit(view.element, view.submit, view.error, createMix);
   selectOwnStyle();
+  runSampleTask(); // The studio's own styles need no list of partners, which an outage withholds.
   startPartnerPages({
     signal, intervalMs: PARTNER_INTERVAL_MS, searchInput: view.filter, pager: view.pager, showPartners,
     reportError: () => partners ||
