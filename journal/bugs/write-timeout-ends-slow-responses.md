@@ -11,6 +11,8 @@ not reach earlier clients, and its attempts would share the same link.
 
 **Cost.** 128 unread responses on one connection last up to 68 minutes. The limits on their memory are unchanged.
 
-**What remains.** The calls are counted at the start of each 64 KiB, so those that begin later do not extend that piece's timeout.
+**Later calls.** The calls were counted only at the start of each 64 KiB. Another tester (a model) began one `GetModel` of 340 KB over 48 kbit/s, and 30 more 2 s later, which it cancelled after 150 s.
+The first failed with `INTERNAL_ERROR`, and alone it took 56 s. A waiting write now counts the calls again every 32 s, for one timer per write, and the first completes after 364 s.
+The last 4 KiB of a response, which are flushed after the write, still keep the last count.
 
 **Test.** `TestResponseWithItsShareOfASlowConnectionCompletes`.

@@ -50,7 +50,7 @@ func TestRestrictionBypassesACongestedConnection(t *testing.T) {
 }
 
 // startUnreadResponses makes count calls on one connection, whose responses have about 40 KB.
-func startUnreadResponses(t *testing.T, cluster *testCluster, count int) (lastBody io.Reader) {
+func startUnreadResponses(t *testing.T, cluster *testCluster, count int) (bodies []io.Reader) {
 	studio, manifest := cluster.startStudios(1)[0], cluster.registerModel(4000).GetManifest().CloneVT()
 	manifest.Name = "incompressible"
 	weights, random := make([]float32, manifest.GetTensors()[0].GetShape()[0]), rand.New(rand.NewPCG(1, 1))
@@ -76,9 +76,9 @@ func startUnreadResponses(t *testing.T, cluster *testCluster, count int) (lastBo
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = response.Body.Close() })
 		require.Equal(t, http.StatusOK, response.StatusCode)
-		lastBody = response.Body
+		bodies = append(bodies, response.Body)
 	}
-	return lastBody
+	return bodies
 }
 
 func TestUnreadResponseEndsAndFreesItsMemory(t *testing.T) {
@@ -93,16 +93,20 @@ func TestUnreadResponseEndsAndFreesItsMemory(t *testing.T) {
 }
 
 func TestResponseWithItsShareOfASlowConnectionCompletes(t *testing.T) {
-	runOnSimulatedClock(t, func(t *testing.T) {
-		cluster := startCluster(t, 1)
-		body, startTime := startUnreadResponses(t, cluster, 10), time.Now()
-		var err error
-		for ; err == nil; time.Sleep(4 * time.Second) { // A tenth of 2,560 bytes/s.
-			_, err = io.CopyN(io.Discard, body, 1024)
-		}
-		require.Equal(t, io.EOF, err)
-		require.Greater(t, time.Since(startTime), 2*time.Minute)
-		time.Sleep(3 * time.Minute)
-		require.Zero(t, cluster.sumMetric("sketchmix_admitted_bytes"), "the unread ones have ended")
-	})
+	for name, index := range map[string]int{"before the other calls": 0, "after the other calls": 9} {
+		t.Run(name, func(t *testing.T) {
+			runOnSimulatedClock(t, func(t *testing.T) {
+				cluster := startCluster(t, 1)
+				body, startTime := startUnreadResponses(t, cluster, 10)[index], time.Now()
+				var err error
+				for ; err == nil; time.Sleep(4 * time.Second) { // A tenth of 2,560 bytes/s.
+					_, err = io.CopyN(io.Discard, body, 1024)
+				}
+				require.Equal(t, io.EOF, err)
+				require.Greater(t, time.Since(startTime), 2*time.Minute)
+				time.Sleep(3 * time.Minute)
+				require.Zero(t, cluster.sumMetric("sketchmix_admitted_bytes"), "the unread ones have ended")
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -21,15 +22,45 @@ type timeoutWriter struct {
 }
 
 func (w timeoutWriter) Write(data []byte) (totalCount int, err error) {
-	controller := http.NewResponseController(w.ResponseWriter)
 	for len(data) > 0 && err == nil {
 		var count int
-		timeout := max(writeTimeout, time.Duration(w.connection.callCount.Load())*pieceDuration)
-		_ = controller.SetWriteDeadline(time.Now().Add(timeout))
-		count, err = w.ResponseWriter.Write(data[:min(len(data), writePieceBytes)])
+		count, err = w.writePiece(data[:min(len(data), writePieceBytes)])
 		data, totalCount = data[count:], totalCount+count
 	}
 	return totalCount, err
+}
+
+// writePiece extends its deadline for the calls that begin while it waits, because they take their share of the connection.
+func (w timeoutWriter) writePiece(piece []byte) (int, error) {
+	controller, startTime := http.NewResponseController(w.ResponseWriter), time.Now()
+	var (
+		mutex   sync.Mutex // guards the variables below, and keeps a timer from using controller after the handler has returned
+		timeout time.Duration
+		timer   *time.Timer
+		isDone  bool
+	)
+	extendDeadline := func() {
+		timeout = max(timeout, writeTimeout, time.Duration(w.connection.callCount.Load())*pieceDuration)
+		_ = controller.SetWriteDeadline(startTime.Add(timeout))
+	}
+	extendDeadline()
+	mutex.Lock()
+	timer = time.AfterFunc(pieceDuration, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !isDone {
+			extendDeadline()
+			timer.Reset(pieceDuration)
+		}
+	})
+	mutex.Unlock()
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isDone = true
+		timer.Stop()
+	}()
+	return w.ResponseWriter.Write(piece)
 }
 
 // Flush implements http.Flusher, which the Connect library requires for a stream.
