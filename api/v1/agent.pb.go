@@ -714,8 +714,10 @@ type ListUsesResponse struct {
 	UnrecordedHolders []string `protobuf:"bytes,4,rep,name=unrecorded_holders,json=unrecordedHolders,proto3" json:"unrecorded_holders,omitempty"`
 	// The requesters' statements about lost mixes that may have used the pairs. mixes and holders do not cover them, and limit does not apply.
 	ReportedDeliveries []*ReportedDelivery `protobuf:"bytes,5,rep,name=reported_deliveries,json=reportedDeliveries,proto3" json:"reported_deliveries,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The same for lost reuses that mixes does not show. Each has a reusing_mix.
+	ReportedReuses []*ReportedDelivery `protobuf:"bytes,6,rep,name=reported_reuses,json=reportedReuses,proto3" json:"reported_reuses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListUsesResponse) Reset() {
@@ -779,6 +781,13 @@ func (x *ListUsesResponse) GetUnrecordedHolders() []string {
 func (x *ListUsesResponse) GetReportedDeliveries() []*ReportedDelivery {
 	if x != nil {
 		return x.ReportedDeliveries
+	}
+	return nil
+}
+
+func (x *ListUsesResponse) GetReportedReuses() []*ReportedDelivery {
+	if x != nil {
+		return x.ReportedReuses
 	}
 	return nil
 }
@@ -1559,13 +1568,14 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x19\n" +
 	"\x05style\x18\x02 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limitB\b\n" +
-	"\x06_style\"\xa9\x02\n" +
+	"\x06_style\"\xf2\x02\n" +
 	"\x10ListUsesResponse\x12,\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x16.sketchmix.v1.LocalMixR\x05mixes\x123\n" +
 	"\aholders\x18\x02 \x03(\v2\x19.sketchmix.v1.StyleHolderR\aholders\x122\n" +
 	"\x15uncertain_mix_numbers\x18\x03 \x03(\x04R\x13uncertainMixNumbers\x12-\n" +
 	"\x12unrecorded_holders\x18\x04 \x03(\tR\x11unrecordedHolders\x12O\n" +
-	"\x13reported_deliveries\x18\x05 \x03(\v2\x1e.sketchmix.v1.ReportedDeliveryR\x12reportedDeliveries\"\x87\x02\n" +
+	"\x13reported_deliveries\x18\x05 \x03(\v2\x1e.sketchmix.v1.ReportedDeliveryR\x12reportedDeliveries\x12G\n" +
+	"\x0freported_reuses\x18\x06 \x03(\v2\x1e.sketchmix.v1.ReportedDeliveryR\x0ereportedReuses\"\x87\x02\n" +
 	"\vStyleHolder\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x128\n" +
@@ -1811,135 +1821,136 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	29, // 12: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
 	9,  // 13: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
 	30, // 14: sketchmix.v1.ListUsesResponse.reported_deliveries:type_name -> sketchmix.v1.ReportedDelivery
-	31, // 15: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
-	32, // 16: sketchmix.v1.StyleHolder.terms:type_name -> sketchmix.v1.Terms
-	0,  // 17: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
-	10, // 18: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	19, // 19: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
-	33, // 20: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
-	2,  // 21: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	34, // 22: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	34, // 23: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	35, // 24: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
-	35, // 25: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
-	36, // 26: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	37, // 27: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	38, // 28: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	36, // 29: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	39, // 30: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	40, // 31: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	36, // 32: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	41, // 33: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	41, // 34: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	42, // 35: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	43, // 36: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
-	43, // 37: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
-	44, // 38: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	45, // 39: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	46, // 40: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	47, // 41: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
-	48, // 42: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
-	49, // 43: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
-	50, // 44: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
-	51, // 45: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
-	10, // 46: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
-	12, // 47: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	14, // 48: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
-	5,  // 49: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
-	24, // 50: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
-	25, // 51: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
-	52, // 52: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
-	53, // 53: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
-	54, // 54: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
-	55, // 55: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
-	56, // 56: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
-	7,  // 57: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
-	36, // 58: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	36, // 59: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	57, // 60: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
-	58, // 61: sketchmix.v1.AgentService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
-	59, // 62: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
-	60, // 63: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 64: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 65: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 66: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
-	10, // 67: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	61, // 68: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	61, // 69: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	62, // 70: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	63, // 71: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	64, // 72: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
-	62, // 73: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 74: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 75: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	65, // 76: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
-	66, // 77: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
-	47, // 78: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
-	66, // 79: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
-	3,  // 80: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	29, // 81: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	67, // 82: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	29, // 83: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	67, // 84: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	29, // 85: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	68, // 86: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	29, // 87: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	29, // 88: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	29, // 89: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	29, // 90: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 91: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	69, // 92: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	69, // 93: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	70, // 94: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	71, // 95: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
-	71, // 96: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
-	72, // 97: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	73, // 98: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	74, // 99: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	75, // 100: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	76, // 101: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	77, // 102: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	77, // 103: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	77, // 104: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 105: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 106: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 107: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 108: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	24, // 109: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	25, // 110: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	75, // 111: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	75, // 112: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	75, // 113: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	78, // 114: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
-	75, // 115: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 116: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	29, // 117: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	29, // 118: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	79, // 119: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
-	80, // 120: sketchmix.v1.AgentService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
-	81, // 121: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
-	82, // 122: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 123: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 124: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 125: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 126: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	83, // 127: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 128: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	84, // 129: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	85, // 130: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 131: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
-	1,  // 132: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 133: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 134: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	26, // 135: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
-	86, // 136: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
-	75, // 137: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
-	1,  // 138: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
-	80, // [80:139] is the sub-list for method output_type
-	21, // [21:80] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	30, // 15: sketchmix.v1.ListUsesResponse.reported_reuses:type_name -> sketchmix.v1.ReportedDelivery
+	31, // 16: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
+	32, // 17: sketchmix.v1.StyleHolder.terms:type_name -> sketchmix.v1.Terms
+	0,  // 18: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
+	10, // 19: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
+	19, // 20: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	33, // 21: sketchmix.v1.LedgerEntry.deposit:type_name -> sketchmix.v1.DepositHeader
+	2,  // 22: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
+	34, // 23: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	34, // 24: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	35, // 25: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
+	35, // 26: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
+	36, // 27: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	37, // 28: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	38, // 29: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	36, // 30: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	39, // 31: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	40, // 32: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	36, // 33: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	41, // 34: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	41, // 35: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	42, // 36: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	43, // 37: sketchmix.v1.AgentService.GetOutline:input_type -> sketchmix.v1.OutlineRequest
+	43, // 38: sketchmix.v1.AgentService.SetCorrection:input_type -> sketchmix.v1.OutlineRequest
+	44, // 39: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	45, // 40: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	46, // 41: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	47, // 42: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	48, // 43: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	49, // 44: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	50, // 45: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	51, // 46: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	10, // 47: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
+	12, // 48: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	14, // 49: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
+	5,  // 50: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
+	24, // 51: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	25, // 52: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	52, // 53: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	53, // 54: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	54, // 55: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	55, // 56: sketchmix.v1.AgentService.UpdateSides:input_type -> sketchmix.v1.UpdateSidesRequest
+	56, // 57: sketchmix.v1.AgentService.ReleasePairs:input_type -> sketchmix.v1.ReleasePairsRequest
+	7,  // 58: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
+	36, // 59: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	36, // 60: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	57, // 61: sketchmix.v1.AgentService.ListDecisions:input_type -> sketchmix.v1.ListDecisionsRequest
+	58, // 62: sketchmix.v1.AgentService.ListCredits:input_type -> sketchmix.v1.ListCreditsRequest
+	59, // 63: sketchmix.v1.AgentService.ForgetCorrections:input_type -> sketchmix.v1.ForgetCorrectionsRequest
+	60, // 64: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 65: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 66: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 67: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 68: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	61, // 69: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	61, // 70: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	62, // 71: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	63, // 72: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	64, // 73: sketchmix.v1.AgentService.SetWorkerPermission:input_type -> sketchmix.v1.WorkerPermission
+	62, // 74: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 75: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 76: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	65, // 77: sketchmix.v1.AgentService.SetBackupSchedule:input_type -> sketchmix.v1.SetBackupScheduleRequest
+	66, // 78: sketchmix.v1.AgentService.AddStandby:input_type -> sketchmix.v1.StandbySelector
+	47, // 79: sketchmix.v1.AgentService.AdoptPairs:input_type -> sketchmix.v1.ListStylesRequest
+	66, // 80: sketchmix.v1.AgentService.RemoveStandby:input_type -> sketchmix.v1.StandbySelector
+	3,  // 81: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	29, // 82: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	67, // 83: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	29, // 84: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	67, // 85: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	29, // 86: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	68, // 87: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	29, // 88: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	29, // 89: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	29, // 90: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	29, // 91: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 92: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	69, // 93: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	69, // 94: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	70, // 95: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	71, // 96: sketchmix.v1.AgentService.GetOutline:output_type -> sketchmix.v1.Outline
+	71, // 97: sketchmix.v1.AgentService.SetCorrection:output_type -> sketchmix.v1.Outline
+	72, // 98: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	73, // 99: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	74, // 100: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	75, // 101: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	76, // 102: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	77, // 103: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	77, // 104: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	77, // 105: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 106: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 107: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 108: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 109: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 110: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 111: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	75, // 112: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	75, // 113: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	75, // 114: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	78, // 115: sketchmix.v1.AgentService.UpdateSides:output_type -> sketchmix.v1.DeclaredSides
+	75, // 116: sketchmix.v1.AgentService.ReleasePairs:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 117: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	29, // 118: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	29, // 119: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	79, // 120: sketchmix.v1.AgentService.ListDecisions:output_type -> sketchmix.v1.ListDecisionsResponse
+	80, // 121: sketchmix.v1.AgentService.ListCredits:output_type -> sketchmix.v1.ListCreditsResponse
+	81, // 122: sketchmix.v1.AgentService.ForgetCorrections:output_type -> sketchmix.v1.ForgetCorrectionsResponse
+	82, // 123: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 124: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 125: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 126: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 127: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	83, // 128: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 129: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	84, // 130: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	85, // 131: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 132: sketchmix.v1.AgentService.SetWorkerPermission:output_type -> sketchmix.v1.EmptyResponse
+	1,  // 133: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 134: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 135: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	26, // 136: sketchmix.v1.AgentService.SetBackupSchedule:output_type -> sketchmix.v1.BackupStatus
+	86, // 137: sketchmix.v1.AgentService.AddStandby:output_type -> sketchmix.v1.AddStandbyResponse
+	75, // 138: sketchmix.v1.AgentService.AdoptPairs:output_type -> sketchmix.v1.ListStylesResponse
+	1,  // 139: sketchmix.v1.AgentService.RemoveStandby:output_type -> sketchmix.v1.EmptyResponse
+	81, // [81:140] is the sub-list for method output_type
+	22, // [22:81] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_proto_init() }

@@ -5,6 +5,8 @@ const (
 	MaxLostMixCount = 16
 	// MaxLostMixBytes bounds each of its mixes.
 	MaxLostMixBytes = 8192
+	// MaxLostReuseCount bounds the usage.reusing_mixes of each.
+	MaxLostReuseCount = 64
 )
 
 // ListDeliveredMembers returns the indexes of the partners whose deposits are in the version of a mix of deposits.

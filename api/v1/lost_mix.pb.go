@@ -25,7 +25,7 @@ const (
 // repeated. A mix is ignored if it is malformed, or if the coordinator has a live or another mix under its number. Feature level 5.
 type ReportLostMixesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 16, each of at most 8,192 bytes.
+	// At most 16, each of at most 8,192 bytes. One with usage.reusing_mixes, at most 64, reports those lost reuses instead of its deliveries.
 	Mixes         []*Mix `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,11 +108,12 @@ type ListLostMixesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The total_count with which the caller has last read all pages in this cluster. The response has no mix while that is unchanged.
 	KnownTotalCount uint64 `protobuf:"varint,1,opt,name=known_total_count,json=knownTotalCount,proto3" json:"known_total_count,omitempty"`
-	// The requester and the number of the previous page's last mix.
-	AfterRequester string `protobuf:"bytes,2,opt,name=after_requester,json=afterRequester,proto3" json:"after_requester,omitempty"`
-	AfterMix       uint64 `protobuf:"varint,3,opt,name=after_mix,json=afterMix,proto3" json:"after_mix,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The fields of the previous page's last delivery.
+	AfterRequester  string `protobuf:"bytes,2,opt,name=after_requester,json=afterRequester,proto3" json:"after_requester,omitempty"`
+	AfterMix        uint64 `protobuf:"varint,3,opt,name=after_mix,json=afterMix,proto3" json:"after_mix,omitempty"`
+	AfterReusingMix uint64 `protobuf:"varint,4,opt,name=after_reusing_mix,json=afterReusingMix,proto3" json:"after_reusing_mix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListLostMixesRequest) Reset() {
@@ -162,6 +163,13 @@ func (x *ListLostMixesRequest) GetAfterRequester() string {
 func (x *ListLostMixesRequest) GetAfterMix() uint64 {
 	if x != nil {
 		return x.AfterMix
+	}
+	return 0
+}
+
+func (x *ListLostMixesRequest) GetAfterReusingMix() uint64 {
+	if x != nil {
+		return x.AfterReusingMix
 	}
 	return 0
 }
@@ -231,8 +239,10 @@ type ReportedDelivery struct {
 	StyleRevision  uint64 `protobuf:"varint,4,opt,name=style_revision,json=styleRevision,proto3" json:"style_revision,omitempty"`
 	AncestryDigest uint32 `protobuf:"fixed32,5,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
 	CreatedUnixMs  int64  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If it is not 0, the statement is that this lost mix has reused a generator of mix, which need not be lost.
+	ReusingMix    uint64 `protobuf:"varint,7,opt,name=reusing_mix,json=reusingMix,proto3" json:"reusing_mix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportedDelivery) Reset() {
@@ -307,6 +317,13 @@ func (x *ReportedDelivery) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *ReportedDelivery) GetReusingMix() uint64 {
+	if x != nil {
+		return x.ReusingMix
+	}
+	return 0
+}
+
 var File_api_v1_lost_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_lost_mix_proto_rawDesc = "" +
@@ -314,24 +331,27 @@ const file_api_v1_lost_mix_proto_rawDesc = "" +
 	"\x15api/v1/lost_mix.proto\x12\fsketchmix.v1\x1a\x10api/v1/mix.proto\"A\n" +
 	"\x16ReportLostMixesRequest\x12'\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x11.sketchmix.v1.MixR\x05mixes\"\x19\n" +
-	"\x17ReportLostMixesResponse\"\x88\x01\n" +
+	"\x17ReportLostMixesResponse\"\xb4\x01\n" +
 	"\x14ListLostMixesRequest\x12*\n" +
 	"\x11known_total_count\x18\x01 \x01(\x04R\x0fknownTotalCount\x12'\n" +
 	"\x0fafter_requester\x18\x02 \x01(\tR\x0eafterRequester\x12\x1b\n" +
-	"\tafter_mix\x18\x03 \x01(\x04R\bafterMix\"x\n" +
+	"\tafter_mix\x18\x03 \x01(\x04R\bafterMix\x12*\n" +
+	"\x11after_reusing_mix\x18\x04 \x01(\x04R\x0fafterReusingMix\"x\n" +
 	"\x15ListLostMixesResponse\x12>\n" +
 	"\n" +
 	"deliveries\x18\x01 \x03(\v2\x1e.sketchmix.v1.ReportedDeliveryR\n" +
 	"deliveries\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\x04R\n" +
-	"totalCount\"\xd0\x01\n" +
+	"totalCount\"\xf1\x01\n" +
 	"\x10ReportedDelivery\x12\x1c\n" +
 	"\trequester\x18\x01 \x01(\tR\trequester\x12\x10\n" +
 	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
 	"\x05style\x18\x03 \x01(\tR\x05style\x12%\n" +
 	"\x0estyle_revision\x18\x04 \x01(\x04R\rstyleRevision\x12'\n" +
 	"\x0fancestry_digest\x18\x05 \x01(\aR\x0eancestryDigest\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMsB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x12\x1f\n" +
+	"\vreusing_mix\x18\a \x01(\x04R\n" +
+	"reusingMixB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_lost_mix_proto_rawDescOnce sync.Once

@@ -155,7 +155,7 @@ func newStudioUsesCommand() *cobra.Command {
 				})
 			}
 			return cmp.Or(printOwnerMixes(call, response.GetMixes()), writeTable(output, "\nHOLDER\tSTYLE\tRECEIVED\tMIXES\tLATEST", rows),
-				printReportedDeliveries(output, response.GetReportedDeliveries()))
+				printReportedDeliveries(output, response.GetReportedDeliveries()), printReportedReuses(output, response.GetReportedReuses()))
 		})
 	})
 	command.Flags().StringVar(&style, "style", "", "cover only the style of this `name`, or \"\" for the default style (default: all styles)")
@@ -172,6 +172,18 @@ func printReportedDeliveries(output io.Writer, deliveries []*apiv1.ReportedDeliv
 	}
 	_, err := fmt.Fprintln(output, "\nThese studios state that they received a style in mixes that a restore of the coordinator has lost. Nobody can verify that.")
 	return cmp.Or(err, writeTable(output, "STATED BY\tMIX\tSTYLE\tCREATED", rows))
+}
+
+func printReportedReuses(output io.Writer, reuses []*apiv1.ReportedDelivery) error {
+	if len(reuses) == 0 {
+		return nil
+	}
+	var rows [][]any
+	for _, reuse := range reuses {
+		rows = append(rows, []any{reuse.GetRequester(), reuse.GetMix(), formatStyleName(reuse.GetStyle()), reuse.GetReusingMix()})
+	}
+	_, err := fmt.Fprintln(output, "\nThese studios state that they reused a generator in mixes that a restore of the coordinator has lost. Nobody can verify that.")
+	return cmp.Or(err, writeTable(output, "STATED BY\tMIX\tSTYLE\tREUSED IN MIX", rows))
 }
 
 func describeHolding(holder *apiv1.StyleHolder) string {

@@ -3,7 +3,6 @@ package studio
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 func TestOfflineOwnerLearnsOfADeliveryThatARestoreHasLost(t *testing.T) {
@@ -40,9 +38,7 @@ func TestOfflineOwnerLearnsOfADeliveryThatARestoreHasLost(t *testing.T) {
 	require.True(t, owner.agent.compute.Styles.HasRevision(delivery.GetStyle(), delivery.GetStyleRevision()))
 }
 
-// listReusesAfterARestore returns the owner's list for a mix whose reuse a restore has lost, and the reusing mix. With isListedBefore, the
-// owner has also read that list before the restore.
-func listReusesAfterARestore(t *testing.T, isListedBefore bool) (usage *apiv1.MixUsage, later uint64) {
+func TestOwnerKeepsTheReusesThatItHasListed(t *testing.T) {
 	cluster, studios := enrollLearningStudios(t, 2)
 	requester, owner := studios[0], studios[1]
 	startAndDeposit(studios...)
@@ -50,35 +46,56 @@ func listReusesAfterARestore(t *testing.T, isListedBefore bool) (usage *apiv1.Mi
 	origin := requester.requireFinalState("origin", stateComplete).GetMix().GetSpec().GetNumber()
 	restore := backUpCluster(t, cluster)
 	requester.createMix("later", "b")
-	later = requester.requireFinalState("later", stateComplete).GetMix().GetSpec().GetNumber()
-	listUsage := func() *apiv1.MixUsage {
-		listed := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{}).GetMixes()
-		index := slices.IndexFunc(listed, func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetSpec().GetNumber() == origin })
-		return listed[index].GetMix().GetUsage()
+	later := requester.requireFinalState("later", stateComplete).GetMix().GetSpec().GetNumber()
+	requireListedReuse := func() {
+		uses := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{})
+		index := slices.IndexFunc(uses.GetMixes(), func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetSpec().GetNumber() == origin })
+		usage := uses.GetMixes()[index].GetMix().GetUsage()
+		require.Equal(t, []uint64{later}, usage.GetReusingMixes())
+		require.EqualValues(t, 1, usage.GetReuseCount())
+		require.Empty(t, uses.GetReportedReuses())
 	}
-	if require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx)); isListedBefore {
-		require.Equal(t, []uint64{later}, listUsage().GetReusingMixes())
-	}
+	require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx))
+	requireListedReuse()
 	owner.stopAgent()
 	requester.stopAgent()
 	restore()
 	startAgents(owner.testStudio)
-	listUsage() // A repeated list must count no reuse twice.
-	return listUsage(), later
+	requireListedReuse()
+	requireListedReuse() // A repeated list must count no reuse twice.
+	startAgents(requester.testStudio)
+	require.NoError(t, requester.agent.mixes.CopyMixList(requester.ctx))
+	require.NoError(t, owner.agent.mixes.CopyMixList(owner.ctx))
+	requireListedReuse()
 }
 
-func TestOwnerKeepsTheReusesThatItHasListed(t *testing.T) {
-	usage, later := listReusesAfterARestore(t, true)
-	require.Equal(t, []uint64{later}, usage.GetReusingMixes())
-	require.EqualValues(t, 1, usage.GetReuseCount())
-}
-
-func TestKnownBugRestoreLosesAReuseThatTheOwnerHasNotListed(t *testing.T) {
-	var violation error
-	if usage, _ := listReusesAfterARestore(t, false); usage.GetReuseCount() == 0 {
-		violation = errors.New("the origin mix has no reuse")
+func TestOwnerLearnsOfReusesThatARestoreHasLost(t *testing.T) {
+	cluster, studios := enrollLearningStudios(t, 3)
+	requester, owner := studios[0], studios[2] // The owner is a member only of the origin.
+	startAndDeposit(studios...)
+	completeMix := func(id string, partners ...string) uint64 {
+		requester.createMix(id, partners...)
+		return requester.requireFinalState(id, stateComplete).GetMix().GetSpec().GetNumber()
 	}
-	knownbug.ExpectFailure(t, "lost-reuse", violation)
+	origin := completeMix("origin", "b", "c")
+	completeMix("backed-up", "b")
+	owner.stopAgent()
+	restore := backUpCluster(t, cluster)
+	expected := [][2]uint64{{origin, completeMix("lost", "b")}, {origin, completeMix("deleted", "b")}}
+	callAgent(requester.testStudio, requester.api.DeleteMix, &apiv1.MixSelector{Mix: "deleted"})
+	requester.stopAgent()
+	restore()
+	for _, started := range []*testStudio{requester.testStudio, owner.testStudio} {
+		startAgents(started)
+		require.NoError(t, started.agent.mixes.CopyMixList(started.ctx))
+	}
+	uses := callAgent(owner.testStudio, owner.api.ListUses, &apiv1.ListUsesRequest{Style: new("")})
+	var reported [][2]uint64
+	for _, reuse := range uses.GetReportedReuses() {
+		reported = append(reported, [2]uint64{reuse.GetMix(), reuse.GetReusingMix()})
+	}
+	require.Equal(t, expected, reported)
+	require.Empty(t, uses.GetReportedDeliveries())
 }
 
 func TestReportsOfLostMixesAreOnlyStatementsOfTheirRequesters(t *testing.T) {

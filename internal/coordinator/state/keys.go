@@ -55,7 +55,7 @@ const (
 	depositPrefix      = 'T' // studio, digest, part → delta or sealed head; or studio, key set, part, requester → DepositKey
 
 	// Feature level 5.
-	lostMixPrefix       = 'M' // owner, requester, mix → ReportedDelivery
+	lostMixPrefix       = 'M' // owner, requester, mix, and a reuse's mix → ReportedDelivery
 	lostMixExpiryPrefix = 'N' // logical time of the report, key with lostMixPrefix → marker
 )
 

@@ -22,8 +22,13 @@ const (
 	lostMixPageSize            = 256
 )
 
-func getLostMixKey(owner, requester string, number uint64) key {
-	return newKey(lostMixPrefix).addName(owner).addName(requester).addNumber(number)
+// getLostMixKey returns the key of a delivery, or of a reuse if reusingMix is not 0.
+func getLostMixKey(owner, requester string, number, reusingMix uint64) key {
+	mixKey := newKey(lostMixPrefix).addName(owner).addName(requester).addNumber(number)
+	if reusingMix == 0 {
+		return mixKey
+	}
+	return mixKey.addNumber(reusingMix)
 }
 
 func (t *transaction) reportLostMixes(caller *studio, request *apiv1.ReportLostMixesRequest) error {
@@ -38,8 +43,14 @@ func (t *transaction) reportLostMixes(caller *studio, request *apiv1.ReportLostM
 		if !t.mayBeLost(caller.Studio.Id, mix) {
 			continue
 		}
-		for _, index := range mix.ListDeliveredMembers() {
-			t.storeLostDelivery(caller, mix, index)
+		reusingMixes := mix.GetUsage().GetReusingMixes()
+		if len(reusingMixes) == 0 {
+			t.storeLostDeliveries(caller, mix, 0)
+		}
+		for _, number := range reusingMixes {
+			if _, isAllowed := t.checkLostNumber(caller.Studio.Id, number); isAllowed {
+				t.storeLostDeliveries(caller, mix, number)
+			}
 		}
 	}
 	t.markStudioDirty(caller)
@@ -49,31 +60,46 @@ func (t *transaction) reportLostMixes(caller *studio, request *apiv1.ReportLostM
 // mayBeLost reports whether mix is a well-formed ended mix of requester, under a number that no other mix has or will get.
 func (t *transaction) mayBeLost(requester string, mix *apiv1.Mix) bool {
 	spec, status := mix.GetSpec(), mix.GetStatus()
-	if spec.GetRequest() == nil || spec.Number == 0 || spec.Number > t.globals.LastMixNumber || len(spec.GenesisHash) != sha256.Size ||
+	if spec.GetRequest() == nil || len(spec.GenesisHash) != sha256.Size || len(mix.GetUsage().GetReusingMixes()) > apiv1.MaxLostReuseCount ||
 		!status.GetState().IsFinal() || len(status.Members) != len(spec.Request.Cohort) || mix.SizeVT() > apiv1.MaxLostMixBytes {
 		return false
 	} else if _, err := t.normalizeRequest(requester, spec.Request); err != nil {
 		return false
 	}
-	stored, _, err := t.findMix(t.batch, "", spec.Number)
+	storedHash, isAllowed := t.checkLostNumber(requester, spec.Number)
+	return isAllowed && (storedHash == nil || bytes.Equal(storedHash, spec.GenesisHash))
+}
+
+// checkLostNumber allows no number of a future, a live or another studio's mix. genesisHash is nil if no mix has number.
+func (t *transaction) checkLostNumber(requester string, number uint64) (genesisHash []byte, isAllowed bool) {
+	if number == 0 || number > t.globals.LastMixNumber {
+		return nil, false
+	}
+	stored, _, err := t.findMix(t.batch, "", number)
 	if err != nil {
 		if apiv1.FindRefusal(err) == nil {
 			t.recordError(err)
 		}
-		return true
+		return nil, true
 	}
-	return stored.Status.State.IsFinal() && stored.Spec.GetRequester() == requester && bytes.Equal(stored.Spec.GenesisHash, spec.GenesisHash)
+	return stored.Spec.GenesisHash, stored.Status.State.IsFinal() && stored.Spec.GetRequester() == requester
 }
 
-func (t *transaction) storeLostDelivery(requester *studio, mix *apiv1.Mix, memberIndex int) {
+func (t *transaction) storeLostDeliveries(requester *studio, mix *apiv1.Mix, reusingMix uint64) {
+	for _, index := range mix.ListDeliveredMembers() {
+		t.storeLostDelivery(requester, mix, index, reusingMix)
+	}
+}
+
+func (t *transaction) storeLostDelivery(requester *studio, mix *apiv1.Mix, memberIndex int, reusingMix uint64) {
 	share, member := mix.Spec.Request.Cohort[memberIndex], mix.Status.Members[memberIndex]
-	owner, mixKey := t.studios[share.Studio], getLostMixKey(share.Studio, requester.Studio.Id, mix.Spec.Number)
+	owner, mixKey := t.studios[share.Studio], getLostMixKey(share.Studio, requester.Studio.Id, mix.Spec.Number, reusingMix)
 	stored, err := t.batch.Get(mixKey)
 	if t.recordError(err); owner == nil || stored != nil || requester.LostDeliveryCount >= maxLostDeliveryCount {
 		return
 	}
 	encoded, err := proto.Marshal(&apiv1.ReportedDelivery{
-		Requester: requester.Studio.Id, Mix: mix.Spec.Number, Style: share.Style,
+		Requester: requester.Studio.Id, Mix: mix.Spec.Number, Style: share.Style, ReusingMix: reusingMix,
 		StyleRevision: member.StyleRevision, AncestryDigest: member.AncestryDigest, CreatedUnixMs: mix.Spec.CreatedUnixMs,
 	})
 	t.recordError(err)
@@ -114,7 +140,7 @@ func (m *Machine) ListLostMixes(store kv.Reader, ownerID string, request *apiv1.
 		return nil
 	}
 	var decodeErr error
-	lower := append(getLostMixKey(ownerID, request.GetAfterRequester(), request.GetAfterMix()), 0)
+	lower := append(getLostMixKey(ownerID, request.GetAfterRequester(), request.GetAfterMix(), request.GetAfterReusingMix()), 0)
 	err = store.Scan(lower, newKey(lostMixPrefix).addName(ownerID).getUpperBound(), func(_, value []byte) bool {
 		delivery := new(apiv1.ReportedDelivery)
 		decodeErr, response.Deliveries = proto.Unmarshal(value, delivery), append(response.Deliveries, delivery)

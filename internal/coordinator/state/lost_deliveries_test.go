@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,17 +27,24 @@ func newLostMixReport(studio string, mixes ...*apiv1.Mix) *statepb.Command {
 	return &statepb.Command{Studio: studio, Operation: &statepb.Command_ReportLostMixes{ReportLostMixes: &apiv1.ReportLostMixesRequest{Mixes: mixes}}}
 }
 
-func (f *fixture) listLostMixNumbers(owner string, knownCount uint64) (numbers []uint64) {
+func (f *fixture) listLostDeliveries(owner string, knownCount uint64) (deliveries []*apiv1.ReportedDelivery) {
 	for request := (&apiv1.ListLostMixesRequest{KnownTotalCount: knownCount}); ; {
 		page := new(apiv1.ListLostMixesResponse)
 		require.NoError(f.t, f.machine.ListLostMixes(f.store, owner, request, page))
 		if len(page.Deliveries) == 0 {
-			return numbers
+			return deliveries
 		}
-		for _, delivery := range page.Deliveries {
-			numbers, request.AfterRequester, request.AfterMix = append(numbers, delivery.Mix), delivery.Requester, delivery.Mix
-		}
+		deliveries = append(deliveries, page.Deliveries...)
+		last := deliveries[len(deliveries)-1]
+		request.AfterRequester, request.AfterMix, request.AfterReusingMix = last.Requester, last.Mix, last.ReusingMix
 	}
+}
+
+func (f *fixture) listLostMixNumbers(owner string, knownCount uint64) (numbers []uint64) {
+	for _, delivery := range f.listLostDeliveries(owner, knownCount) {
+		numbers = append(numbers, delivery.Mix)
+	}
+	return numbers
 }
 
 func TestLostMixReachesOnlyTheOwnersOfItsDeposits(t *testing.T) {
@@ -101,4 +109,33 @@ func TestReportedDeliveriesAreBoundedAndExpire(t *testing.T) {
 	require.Zero(t, measureStoredBytes())
 	f.requireApplied(newLostMixReport("a", newLostMix(3000)))
 	require.Equal(t, []uint64{3000}, f.listLostMixNumbers("b", 2048))
+}
+
+func TestLostReusesArePagedAndNeedLostNumbers(t *testing.T) {
+	f := newLevel4Fixture(t, 3, 1)
+	otherNumber := f.createMix("b", "c")
+	f.requireApplied(newRaiseLevel(5))
+	f.restoreBackup(f.store)
+	f.requireApplied(newRollbackTick(&statepb.LostHistory{LastMixNumber: 1000}))
+	reportReuses := func(numbers ...uint64) {
+		origin := newLostMix(2)
+		origin.Usage = &apiv1.MixUsage{ReusingMixes: numbers}
+		f.requireApplied(newLostMixReport("a", origin))
+	}
+	reportReuses(0, otherNumber, 1<<60)
+	reportReuses(slices.Repeat([]uint64{3}, apiv1.MaxLostReuseCount+1)...)
+	require.Empty(t, f.listLostMixNumbers("b", 0))
+
+	reportReuses() // This is the delivery.
+	expected := []uint64{0}
+	for number := uint64(3); number < 300; number++ {
+		expected = append(expected, number)
+		reportReuses(number, 3)
+	}
+	var listed []uint64
+	for _, delivery := range f.listLostDeliveries("b", 0) {
+		listed = append(listed, delivery.ReusingMix)
+	}
+	require.Equal(t, expected, listed)
+	require.Empty(t, f.listLostMixNumbers("c", 0))
 }

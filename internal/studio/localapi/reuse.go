@@ -91,3 +91,14 @@ func (s *Server) addCurrentUsage(ctx context.Context, views []*apiv1.LocalMix) {
 		}
 	}
 }
+
+// removeShownReuses returns reports without those that the usage in views confirms.
+func removeShownReuses(reports []*apiv1.ReportedDelivery, views []*apiv1.LocalMix) []*apiv1.ReportedDelivery {
+	origins := map[uint64]*apiv1.Mix{}
+	for _, view := range views {
+		origins[view.GetMix().GetSpec().GetNumber()] = view.GetMix()
+	}
+	return slices.DeleteFunc(reports, func(report *apiv1.ReportedDelivery) bool {
+		return slices.Contains(origins[report.GetMix()].GetUsage().GetReusingMixes(), report.GetReusingMix())
+	})
+}

@@ -78,6 +78,10 @@ func (s *agentService) ListUses(
 	if err == nil {
 		response.ReportedDeliveries, err = s.mixes.ListReportedDeliveries(isSelected)
 	}
+	if err == nil {
+		response.ReportedReuses, err = s.mixes.ListReportedReuses(isSelected)
+		response.ReportedReuses = removeShownReuses(response.GetReportedReuses(), response.GetMixes())
+	}
 	response.Holders = slices.SortedFunc(maps.Values(holders), func(first, second *apiv1.StyleHolder) int {
 		return cmp.Or(strings.Compare(first.GetStudio(), second.GetStudio()), strings.Compare(first.GetStyle(), second.GetStyle()))
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/common/span"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -155,11 +156,7 @@ func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) erro
 	}
 	m.runner.mutex.Lock()
 	request.ComputeMs, request.ReplacementCount = uint64(m.computeTime.Milliseconds()), new(m.record.GetGenerator().GetReplacementCount())
-	for _, style := range m.record.GetGenerator().GetStyles() {
-		if style.GetOriginMix() != 0 {
-			request.OriginMixes = append(request.OriginMixes, style.GetOriginMix())
-		}
-	}
+	request.OriginMixes = store.ListOriginMixes(m.record)
 	m.runner.mutex.Unlock()
 	defer span.Log(m.runner.logger, "completion", m.spec.GetNumber(), time.Now())
 	ended, err := lifecycle.CallWithRetry(ctx, func() (*apiv1.Mix, error) { return m.runner.client.CompleteMix(ctx, request) })

@@ -1,7 +1,7 @@
 package mixes
 
 // After a restore of the cluster, only the requester may know of a mix that has used a deposit while its owner was off. This file reports
-// the studio's own such mixes, and stores other studios' reports. Those are unverified, so they change no record of a mix.
+// the studio's own such mixes and their reuses, and stores other studios' reports. Those are unverified, so they change no record of a mix.
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -22,6 +23,9 @@ const lostMixPollInterval = 30 * time.Second
 
 // reportedDeliveryTable is keyed by requester and number, so no report replaces that of another studio.
 var reportedDeliveryTable = records.NewMessageTable[*apiv1.ReportedDelivery]("reported-deliveries")
+
+// reportedReuseTable is the same for the reports with a reusing mix, whose number ends the key.
+var reportedReuseTable = records.NewMessageTable[*apiv1.ReportedDelivery]("reported-reuses")
 
 // exchangeLostMixes follows a complete copy of the coordinator's list. It does nothing in a cluster that has lost no mix.
 func (r *Runner) exchangeLostMixes(ctx context.Context) error {
@@ -47,35 +51,57 @@ func (r *Runner) exchangeLostMixes(ctx context.Context) error {
 // because the coordinator stores a limited number, and an old one may only have expired.
 func (r *Runner) reportLostMixes(ctx context.Context) (isComplete bool, err error) {
 	var own []*apiv1.Mix
+	reusingMixes := map[uint64][]*apiv1.MixSpec{}
 	err = r.store.VisitMixes(func(record *storepb.MixRecord) error {
 		if mix := record.GetMix(); r.isRequester(mix.GetSpec()) && !IsLocal(mix.GetSpec()) && len(mix.ListDeliveredMembers()) > 0 {
-			own = append(own, &apiv1.Mix{Spec: proto.CloneOf(mix.GetSpec()), Status: mix.GetStatus()})
+			spec := proto.CloneOf(mix.GetSpec())
+			spec.Request.SealedOwnStyles, spec.Request.SealedRequestedWeights = nil, nil // No partner can read them.
+			if own = append(own, &apiv1.Mix{Spec: spec, Status: mix.GetStatus()}); HasSucceeded(mix.GetStatus()) {
+				for _, origin := range store.ListOriginMixes(record) {
+					reusingMixes[origin] = append(reusingMixes[origin], spec)
+				}
+			}
 		}
 		return nil
 	})
 	if err != nil || len(own) == 0 {
 		return err == nil, err
 	}
-	deliveryCounts := map[string]int{}
+	deliveryCounts, hasSucceeded := map[string]int{}, map[string]bool{}
 	err = r.visitListedMixes(ctx, func(mix *apiv1.Mix) {
 		deliveryCounts[string(mix.GetSpec().GetGenesisHash())] = len(mix.ListDeliveredMembers())
+		hasSucceeded[string(mix.GetSpec().GetGenesisHash())] = HasSucceeded(mix.GetStatus())
 	})
 	if err != nil {
 		return false, err
 	}
-	var lost []*apiv1.Mix
+	var lost, origins []*apiv1.Mix
 	isComplete = true
 	for _, mix := range slices.Backward(own) {
-		switch request := mix.GetSpec().GetRequest(); {
+		origins = append(origins, buildReuseReports(mix, reusingMixes[mix.GetSpec().GetNumber()], hasSucceeded)...)
+		switch {
 		case deliveryCounts[string(mix.GetSpec().GetGenesisHash())] >= len(mix.ListDeliveredMembers()):
 		case !mix.GetStatus().GetState().IsFinal():
 			isComplete = false
 		default:
-			request.SealedOwnStyles, request.SealedRequestedWeights = nil, nil // No partner can read them.
 			lost = append(lost, mix)
 		}
 	}
-	return isComplete, r.client.ReportLostMixes(ctx, lost)
+	return isComplete, r.client.ReportLostMixes(ctx, append(lost, origins...)) // No reuse displaces a delivery.
+}
+
+// buildReuseReports reports those of reusingMixes whose success the coordinator lacks. hasSucceeded is its state, by genesis hash.
+func buildReuseReports(origin *apiv1.Mix, reusingMixes []*apiv1.MixSpec, hasSucceeded map[string]bool) (reports []*apiv1.Mix) {
+	var lostNumbers []uint64
+	for _, spec := range reusingMixes {
+		if !hasSucceeded[string(spec.GetGenesisHash())] {
+			lostNumbers = append(lostNumbers, spec.GetNumber())
+		}
+	}
+	for numbers := range slices.Chunk(lostNumbers, apiv1.MaxLostReuseCount) {
+		reports = append(reports, &apiv1.Mix{Spec: origin.GetSpec(), Status: origin.GetStatus(), Usage: &apiv1.MixUsage{ReusingMixes: numbers}})
+	}
+	return reports
 }
 
 // copyLostMixes returns the total count of the first page, so that the next call covers a mix that arrives between two pages.
@@ -96,7 +122,7 @@ func (r *Runner) copyLostMixes(ctx context.Context, knownCount uint64) (totalCou
 			return 0, err
 		}
 		last := page.GetDeliveries()[len(page.GetDeliveries())-1]
-		request.AfterRequester, request.AfterMix = last.GetRequester(), last.GetMix()
+		request.AfterRequester, request.AfterMix, request.AfterReusingMix = last.GetRequester(), last.GetMix(), last.GetReusingMix()
 	}
 }
 
@@ -108,13 +134,18 @@ func (r *Runner) storeReportedDeliveries(deliveries []*apiv1.ReportedDelivery) e
 	for _, delivery := range deliveries {
 		if isRecorded, err := r.hasRecordedDelivery(delivery); err != nil {
 			return err
-		} else if !isRecorded && (!hasCompleteLog || current.WasEverShared(delivery.GetStyle(), delivery.GetRequester())) {
+		} else if (!isRecorded || delivery.GetReusingMix() != 0) &&
+			(!hasCompleteLog || current.WasEverShared(delivery.GetStyle(), delivery.GetRequester())) {
 			accepted = append(accepted, delivery)
 		}
 	}
 	return r.config.Records.Update(func(batch *records.Batch) error {
 		for _, delivery := range accepted {
-			reportedDeliveryTable.PutIfChanged(batch, fmt.Sprintf("%s/%020d", delivery.GetRequester(), delivery.GetMix()), delivery)
+			if key := fmt.Sprintf("%s/%020d", delivery.GetRequester(), delivery.GetMix()); delivery.GetReusingMix() == 0 {
+				reportedDeliveryTable.PutIfChanged(batch, key, delivery)
+			} else {
+				reportedReuseTable.PutIfChanged(batch, fmt.Sprintf("%s/%020d", key, delivery.GetReusingMix()), delivery)
+			}
 		}
 		return nil
 	})
@@ -126,8 +157,19 @@ func (r *Runner) hasRecordedDelivery(delivery *apiv1.ReportedDelivery) (bool, er
 }
 
 // ListReportedDeliveries returns the stored reports, by requester and number, for which isSelected holds for a revision of the deposit.
-func (r *Runner) ListReportedDeliveries(isSelected func(*storepb.StyleRevision) bool) (selected []*apiv1.ReportedDelivery, _ error) {
-	stored, err := reportedDeliveryTable.List(r.config.Records)
+func (r *Runner) ListReportedDeliveries(isSelected func(*storepb.StyleRevision) bool) ([]*apiv1.ReportedDelivery, error) {
+	return r.listReports(reportedDeliveryTable, isSelected)
+}
+
+// ListReportedReuses is ListReportedDeliveries for the reuses.
+func (r *Runner) ListReportedReuses(isSelected func(*storepb.StyleRevision) bool) ([]*apiv1.ReportedDelivery, error) {
+	return r.listReports(reportedReuseTable, isSelected)
+}
+
+func (r *Runner) listReports(
+	table records.Table[*apiv1.ReportedDelivery], isSelected func(*storepb.StyleRevision) bool,
+) (selected []*apiv1.ReportedDelivery, _ error) {
+	stored, err := table.List(r.config.Records)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -42,7 +43,7 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 	spec, status, held := record.GetMix().GetSpec(), record.GetMix().GetStatus(), previous.GetMix().GetStatus()
 	if spec.GetRequester() == k.config.Studio && status.GetState().IsFinal() &&
 		(record.GetIsDeleted() || status.GetIsDeleted() || k.getMigratedFacts(spec).IsDeleted) {
-		record.IsDeleted, record.Generator, record.Name = true, nil, ""
+		store.MarkDeleted(record, previous)
 	}
 	if hasFixedRevisions(spec, held, status) {
 		k.successCount++

@@ -132,7 +132,7 @@ func (s *Store) MergeRecords(existing, archived *storepb.MixRecord) *storepb.Mix
 	merged.IsVetoed = existing.GetIsVetoed() || archived.GetIsVetoed()
 	mergeDisclosure(merged, archived)
 	if existing.GetIsDeleted() || archived.GetIsDeleted() {
-		merged.IsDeleted, merged.Generator, merged.Name = true, nil, ""
+		MarkDeleted(merged, archived)
 	} else if isGeneratorReplaced {
 		// The agent handles an unreadable file as a lost generator.
 		if header, _, _ := s.Generators.readGeneratorFile(number); header.GetRecord().GetGenerator() != nil {

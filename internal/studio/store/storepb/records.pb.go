@@ -63,8 +63,10 @@ type MixRecord struct {
 	IsStatusUnconfirmed bool `protobuf:"varint,18,opt,name=is_status_unconfirmed,json=isStatusUnconfirmed,proto3" json:"is_status_unconfirmed,omitempty"`
 	// As in MixPlan.
 	RequestedWeights []*v1.StudioWeight `protobuf:"bytes,19,rep,name=requested_weights,json=requestedWeights,proto3" json:"requested_weights,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a deleted mix, the origin_mix of each style that its generator had reused, in ascending order.
+	FormerOriginMixes []uint64 `protobuf:"varint,20,rep,packed,name=former_origin_mixes,json=formerOriginMixes,proto3" json:"former_origin_mixes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
@@ -226,6 +228,13 @@ func (x *MixRecord) GetIsStatusUnconfirmed() bool {
 func (x *MixRecord) GetRequestedWeights() []*v1.StudioWeight {
 	if x != nil {
 		return x.RequestedWeights
+	}
+	return nil
+}
+
+func (x *MixRecord) GetFormerOriginMixes() []uint64 {
+	if x != nil {
+		return x.FormerOriginMixes
 	}
 	return nil
 }
@@ -775,7 +784,7 @@ var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\x93\a\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xc3\a\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -800,7 +809,8 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\x12is_success_rebuilt\x18\x10 \x01(\bR\x10isSuccessRebuilt\x12&\n" +
 	"\x0frenamed_unix_ms\x18\x11 \x01(\x03R\rrenamedUnixMs\x122\n" +
 	"\x15is_status_unconfirmed\x18\x12 \x01(\bR\x13isStatusUnconfirmed\x12G\n" +
-	"\x11requested_weights\x18\x13 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\x10requestedWeights\"Y\n" +
+	"\x11requested_weights\x18\x13 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\x10requestedWeights\x12.\n" +
+	"\x13former_origin_mixes\x18\x14 \x03(\x04R\x11formerOriginMixes\"Y\n" +
 	"\rStyleRevision\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +
