@@ -16,6 +16,7 @@ var deferredResponseTable = records.NewMessageTable[*apiv1.Mix]("deferred_mix_re
 // DeferResponse durably stores mix for the RecordResponse of the next agent that opens tables.
 func DeferResponse(tables *records.Store, mix *apiv1.Mix) error {
 	return tables.Update(func(batch *records.Batch) error {
+		batch.UseOuterReserve() // A veto needs no free disk space.
 		deferredResponseTable.Put(batch, rand.Text(), &apiv1.Mix{Spec: mix.GetSpec(), Status: mix.GetStatus()})
 		return nil
 	})

@@ -18,7 +18,7 @@ import (
 )
 
 // The limit on the size of files applies to a whole process, so the test runs in one of its own.
-func TestKnownBugFullDiskLosesTheResponseToAVeto(t *testing.T) {
+func TestFullDiskKeepsALimitedNumberOfResponsesToVetoes(t *testing.T) {
 	t.Parallel()
 	const homeVariable, maxFileBytes = "FULL_DISK_HOME", 300 << 10
 	home := os.Getenv(homeVariable)
@@ -47,5 +47,16 @@ func TestKnownBugFullDiskLosesTheResponseToAVeto(t *testing.T) {
 		}
 	}
 	response.Spec.Request = &apiv1.MixRequest{Id: strings.Repeat("x", 200)} // It is larger than the last filler.
-	knownbug.ExpectFailure(t, "full-disk-veto", DeferResponse(tables, response))
+	for range 100 {
+		require.NoError(t, DeferResponse(tables, response))
+	}
+	for range 100 {
+		err = DeferResponse(tables, response)
+	}
+	knownbug.ExpectFailure(t, "full-disk-veto", err)
+	require.NoError(t, tables.Update(func(batch *records.Batch) error { // The restrictions still have their reserve of 128 KiB.
+		batch.UseReserve()
+		records.NewTable[string]("filler").Put(batch, "restriction", strings.Repeat("x", 127<<10))
+		return nil
+	}))
 }

@@ -19,16 +19,19 @@ type Reader interface {
 
 // Batch collects the writes of one Update. A write that cannot be encoded fails that Update.
 type Batch struct {
-	committed, writes      recordSet
-	clock                  *uint64
-	usesReserve, skipsSync bool
-	baseVersion            uint64
-	commitCallbacks        []func()
-	err                    error
+	committed, writes                        recordSet
+	clock                                    *uint64
+	usesReserve, usesOuterReserve, skipsSync bool
+	baseVersion                              uint64
+	commitCallbacks                          []func()
+	err                                      error
 }
 
 // UseReserve lets the batch use the disk space that is reserved for restrictions, so that it commits on a full disk.
 func (b *Batch) UseReserve() { b.usesReserve = true }
+
+// UseOuterReserve lets the batch commit on a full disk, from further reserved space. It takes none from the restrictions.
+func (b *Batch) UseOuterReserve() { b.usesOuterReserve = true }
 
 // SkipSync lets a power loss undo the batch until the next Update without SkipSync, even an empty one.
 func (b *Batch) SkipSync() { b.skipsSync = true }

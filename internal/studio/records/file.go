@@ -26,6 +26,8 @@ import (
 const (
 	// reserveBytes is the allocated space that only a batch with UseReserve may consume: several hundred withdrawals.
 	reserveBytes = 128 << 10
+	// outerReserveBytes is the space beyond that, which a batch with UseOuterReserve may consume too.
+	outerReserveBytes = 64 << 10
 	// minCompactionBytes keeps a small file from being compacted often. A larger one is compacted when it has doubled.
 	minCompactionBytes = 1 << 20
 )
@@ -160,7 +162,11 @@ func (f *file) appendBatch(writes []Record, batch *Batch) error {
 	}
 	defer output.Close()
 	end := f.usedBytes + int64(len(content))
-	if err := allocateSpace(output, end+reserveBytes); err != nil && !batch.usesReserve && len(writes) > 0 {
+	err = allocateSpace(output, end+reserveBytes+outerReserveBytes)
+	if err != nil && batch.usesOuterReserve {
+		err = allocateSpace(output, end+reserveBytes)
+	}
+	if err != nil && !batch.usesReserve && len(writes) > 0 {
 		return err
 	}
 	if _, err := output.WriteAt(content, f.usedBytes); err != nil {
