@@ -182,7 +182,7 @@ func (a *Agent) openEvents() (err error) {
 func (a *Agent) openMixes() (err error) {
 	a.mixes, err = mixes.Open(mixes.Config{
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring, Credentials: a.credentials,
-		DescribeOutage: a.witness.DescribeWait, HasStandby: a.config.Standby.HasStandby,
+		DescribeOutage: a.witness.DescribeWait, HasStandby: a.config.Standby.HasStandby, GetReplicationTime: a.config.Standby.GetReplicationTime,
 		RetiredModels: retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
 		Group: a.group, Store: a.store, Records: a.records, Ledger: a.ledger, Client: a.client, Compute: a.compute, Decisions: a.decisions,
 		Observer: a.config.Observer, Logger: a.logger, Instance: a.instance, KeepsGenerators: backup.IsRestoredCopy(a.config.Home),

@@ -62,6 +62,27 @@ func TestCutOffAgentShowsNoMixThatItsStandbyCouldContradict(t *testing.T) {
 	require.NoError(t, getCallError(studio, owner.GetMix, &apiv1.MixSelector{Mix: "replicated-end"}))
 }
 
+func TestRestartedCutOffAgentShowsOnlyTheEndsThatItsStandbyHas(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	laptop, desk := startHomes(studios[0])
+	laptop.createMix("replicated", "b")
+	callAgent(laptop.testStudio, laptop.api.CancelMix, &apiv1.MixSelector{Mix: "replicated"})
+	ended := laptop.createMix("unreplicated", "b")
+	cluster.StopNode("node-1")
+	desk.stopAgent()
+	laptop.recordStatus(ended, cancelStatus)
+	getMixError := func(id string) error {
+		return getCallError(laptop.testStudio, laptop.newOwnerClient().GetMix, &apiv1.MixSelector{Mix: id})
+	}
+	for range 2 {
+		laptop.stopAgent()
+		laptop.startRoles()
+		laptop.waitForAgent("the agent serves", func(*apiv1.AgentStatus) bool { return true })
+		requireNotActing(t, getMixError("unreplicated"))
+		require.NoError(t, getMixError("replicated"))
+	}
+}
+
 func TestCutOffAgentShowsLiveMixesWhileItsStandbyIsOutOfSync(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	laptop, desk := startHomes(studios[0])

@@ -21,7 +21,7 @@ type recordKeeper struct {
 	// progressWriteCount is the store's write count after the latest record that is new, has ended, or has a newer version or
 	// a further drop.
 	progressWriteCount uint64
-	// endTimes holds, in a studio with a standby, when this process has stored the end of each mix.
+	// endTimes holds, for each end that the standby may lack, when this process has stored or loaded it.
 	endTimes map[uint64]time.Time
 	// earlierConnectionUnixMs is a time of the coordinator at or after which the agent of an earlier store was connected, or 0.
 	earlierConnectionUnixMs int64
@@ -56,24 +56,22 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 	if err := errors.Join(err, k.recordDepositUse(record)); err != nil {
 		return err
 	}
+	hasUnreplicatedEnd := status.GetState().IsFinal() && !held.GetState().IsFinal() && k.config.HasStandby != nil && k.config.HasStandby()
+	if hasUnreplicatedEnd {
+		if err := k.config.Store.AddUnreplicatedEnd(spec.GetNumber()); err != nil {
+			return err
+		}
+	}
 	isHistory := previous == nil && !isCopied && k.isKnownToEarlierStoreLocked(record.GetMix())
 	err = k.config.Store.PutMix(record, k.config.OnChange(previous, record, isHistory)...)
 	if previous == nil || status.GetState().IsFinal() || status.GetVersion() > held.GetVersion() ||
 		status.CountActiveMembers() < held.CountActiveMembers() {
 		k.progressWriteCount = k.config.Store.GetWriteCount()
 	}
-	if status.GetState().IsFinal() && !held.GetState().IsFinal() && k.config.HasStandby != nil && k.config.HasStandby() {
+	if hasUnreplicatedEnd {
 		k.endTimes[spec.GetNumber()] = time.Now()
 	}
 	return err
-}
-
-// HasEndedBefore reports whether mix has ended, and its record had that end before limit. It is for a studio with a standby.
-func (k *recordKeeper) HasEndedBefore(mix *apiv1.Mix, limit time.Time) bool {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	endTime, isOfThisProcess := k.endTimes[mix.GetSpec().GetNumber()]
-	return mix.GetStatus().GetState().IsFinal() && (!isOfThisProcess || endTime.Before(limit))
 }
 
 // hasFixedRevisions reports whether the change from held to status fixes the partners' revisions in the generator. In a mix of deposits,

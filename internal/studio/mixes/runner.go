@@ -38,6 +38,8 @@ type Config struct {
 	DescribeOutage func() string
 	// HasStandby, if set, reports whether the studio has two homes. A fence is then an ordinary takeover.
 	HasStandby func() bool
+	// GetReplicationTime, if set, returns a time before which a takeover keeps every write, or the zero time.
+	GetReplicationTime func() time.Time
 	// KeepsGenerators is set in a restored copy of the home, which does not adopt another home's deletion of a mix with a generator.
 	KeepsGenerators bool
 	// RepairGenerator, if set, replaces a missing or damaged generator with the standby's copy.
@@ -115,7 +117,7 @@ func Open(config Config) (*Runner, error) {
 	}
 	runner.recordKeeper, runner.generatorRecovery = newRecordKeeper(&runner.config), newGeneratorRecovery(&runner.config, runner)
 	runner.session, runner.generatorTrainer = &session{config: &runner.config}, newGeneratorTrainer(&runner.config)
-	if err := errors.Join(runner.applyMigratedFacts()); err != nil {
+	if err := errors.Join(runner.loadUnreplicatedEnds(), runner.applyMigratedFacts()); err != nil {
 		return nil, err
 	}
 	if err := runner.reconcileRequestedMixes(); err != nil {
@@ -139,6 +141,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	r.group.StartLoop(r.runStateLoop)
 	r.group.StartLoop(r.runPauseLoop)
 	r.group.StartLoop(r.runConflictLoop)
+	r.group.StartLoop(r.runReplicatedEndLoop)
 	r.ReconcileMixes()
 	return r.runSessionLoop(ctx, r, r.EndLiveMixes)
 }

@@ -380,8 +380,11 @@ func (h *Home) IsCutOff() bool {
 // HasCandidate reports whether the standby may take over, or have done so, without a promotion. h may be nil.
 func (h *Home) HasCandidate() bool { return h.getFile().CandidateID != 0 && !h.isKeyRefused() }
 
-// GetReplicationTime returns a time before which a takeover keeps every write of this agent, or the zero time. It requires HasCandidate.
+// GetReplicationTime returns a time before which a takeover keeps every write of this agent, or the zero time. h may be nil.
 func (h *Home) GetReplicationTime() time.Time {
+	if h == nil {
+		return time.Time{}
+	}
 	if current := h.getTerm(); current != nil {
 		return *cmp.Or(current.replicationTime.Load(), &time.Time{})
 	}

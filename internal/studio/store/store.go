@@ -65,6 +65,8 @@ const (
 
 	prefixEvent      = 'a'
 	prefixEventState = 'x'
+
+	prefixUnreplicatedEnd = 'u'
 )
 
 // Store combines the parts of the state directory. It is safe for concurrent use. A getter returns nil for a record that does not exist.
