@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/shell"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/mirror"
+	"github.com/sketchmix/sketchmix/internal/studio/pendingtraffic"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 )
 
@@ -99,7 +99,7 @@ func useStandbyHome(command *cobra.Command, use func(*standby.Home, standby.Summ
 	if err != nil {
 		return err
 	}
-	dial, err := client.NewDialer(credentials.GetProfile().GetAgentProxyURL())
+	dial, err := pendingtraffic.NewCounter(getHome(command)).NewDialer(credentials.GetProfile().GetAgentProxyURL())
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 func (a *Agent) openMirror() error {
 	a.mirror = mirror.NewSource(mirror.SourceConfig{
 		Home: a.config.Home, Records: a.records, Store: a.store, Pin: a.credentials,
-		MergeMix: a.mixes.MergeMix, StopAgent: a.group.StopOnError, Logger: a.logger,
+		MergeMix: a.mixes.MergeMix, RecordTraffic: a.recordStandbyTraffic, StopAgent: a.group.StopOnError, Logger: a.logger,
 	})
 	if !a.hasTakenOver {
 		return nil

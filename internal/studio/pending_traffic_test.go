@@ -1,19 +1,18 @@
 package studio
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/pendingtraffic"
 )
 
 func readPendingBytes(home string) uint64 {
-	traffic := roleTraffic{home: home}
-	traffic.loadPendingLocked()
-	return traffic.pendingBytes
+	return pendingtraffic.NewCounter(home).RefreshCount()
 }
 
 func TestLedgerIncludesACommandInAStoppedHome(t *testing.T) {
@@ -27,7 +26,7 @@ func TestLedgerIncludesACommandInAStoppedHome(t *testing.T) {
 		sentBytes = readPendingBytes(home)
 	}
 	config := studios[0].config
-	config.roleTraffic = &roleTraffic{home: home}
+	config.roleTraffic = newRoleTraffic(home)
 	for range 2 { // These agents do not run, and send nothing.
 		agent, err := New(config)
 		require.NoError(t, err)
@@ -41,12 +40,21 @@ func TestLedgerIncludesACommandInAStoppedHome(t *testing.T) {
 	}
 }
 
-func TestKnownBugLedgerOmitsAStandbyUntilItsTakeover(t *testing.T) {
+func TestLedgerIncludesTheTrafficOfAStandbyAndOfCommands(t *testing.T) {
 	_, studios := enrollStudios(t, 1)
-	_, desk := startHomes(studios[0])
-	var violation error
-	if desk.stopAgent(); readPendingBytes(desk.config.Home) > 0 {
-		violation = errors.New("no ledger has the standby's requests")
+	laptop := startLaptop(studios[0])
+	desk, err := laptop.joinStandby(laptop.addStandby())
+	require.NoError(t, err)
+	require.Positive(t, readPendingBytes(desk.config.Home), "the join has sent bytes")
+	desk.startRoles()
+	laptop.waitForStandby()
+
+	const commandBytes = 1 << 30 // It far exceeds the homes' own traffic.
+	for index, home := range []*testHome{desk, laptop} {
+		pendingtraffic.NewCounter(home.config.Home).AddBytes(commandBytes)
+		laptop.agent.config.roleTraffic.recordPending() // The ledger's loop does that every 10 s.
+		coordinatortest.WaitUntil(t, "the agent has taken the pending bytes", func() bool { return readPendingBytes(home.config.Home) == 0 })
+		require.NoError(t, laptop.agent.ledger.Flush(time.Now()))
+		require.GreaterOrEqual(t, sumLedgerBytes(t, laptop.agent.store), uint64(index+1)*commandBytes)
 	}
-	knownbug.ExpectFailure(t, "ledger-without-agent", violation)
 }

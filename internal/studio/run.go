@@ -52,7 +52,7 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 	if r.credentials, err = pki.OpenRoleCredentials(config.Home, pki.RoleStudio); err != nil {
 		return err
 	}
-	r.config.roleTraffic = &roleTraffic{home: config.Home}
+	r.config.roleTraffic = newRoleTraffic(config.Home)
 	if r.dial, err = client.NewCountingDialer(config.ProxyURL, &client.ByteCounts{PrepareWrite: r.config.roleTraffic.countWrite}); err != nil {
 		return err
 	}
@@ -128,7 +128,9 @@ func (r *roleRunner) runAgent(ctx context.Context, run func(context.Context, *Ag
 }
 
 func (r *roleRunner) runStandby(ctx context.Context) error {
-	follower, err := mirror.OpenFollower(mirror.FollowerConfig{Home: r.config.Home, Credentials: r.credentials, Logger: r.logger})
+	follower, err := mirror.OpenFollower(mirror.FollowerConfig{
+		Home: r.config.Home, Credentials: r.credentials, Logger: r.logger, SubtractTraffic: r.config.roleTraffic.pending.SubtractBytes,
+	})
 	if err != nil {
 		return err
 	}

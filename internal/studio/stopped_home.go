@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/localapi"
 	"github.com/sketchmix/sketchmix/internal/studio/migrate"
+	"github.com/sketchmix/sketchmix/internal/studio/pendingtraffic"
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 	"github.com/sketchmix/sketchmix/internal/studio/standby"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -76,7 +77,7 @@ func OpenHomeService(home string) (apiv1connect.AgentServiceClient, error) {
 		url, token, err := agentclient.ReadAddress(home)
 		return agentclient.NewForStandby(url, token), err
 	}
-	dial, err := client.NewCountingDialer(credentials.GetProfile().GetAgentProxyURL(), &client.ByteCounts{PrepareWrite: (&roleTraffic{home: home}).countWrite})
+	dial, err := pendingtraffic.NewCounter(home).NewDialer(credentials.GetProfile().GetAgentProxyURL())
 	return localapi.NewHomeClient(func(_ context.Context, use func(localapi.Home) error) error {
 		return useRecords(home, func(tables *records.Store) error { return useHome(home, tables, credentials, dial, use) })
 	}), err

@@ -2,17 +2,13 @@ package studio
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/clock"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/pendingtraffic"
 )
 
 const (
@@ -23,6 +19,7 @@ const (
 
 func (a *Agent) runLedgerLoop(ctx context.Context) error {
 	for step := time.Duration(0); clock.Sleep(ctx, ledgerFlushInterval) == nil; step += ledgerFlushInterval {
+		a.config.roleTraffic.recordPending()
 		err := a.ledger.Flush(time.Now())
 		if err == nil && step%ledgerPruneInterval == 0 {
 			err = a.ledger.PruneEntries(time.Now())
@@ -36,40 +33,16 @@ func (a *Agent) runLedgerLoop(ctx context.Context) error {
 
 // roleTraffic adds what a home sends outside its agent's client, such as the lease's calls, to the agent's byte counter and so to its ledger.
 type roleTraffic struct {
-	// home is empty for an agent that has no other connection.
-	home string
+	// pending has what was sent without a ledger, also by other processes. It is nil for an agent that has no other connection.
+	pending *pendingtraffic.Counter
 
-	mutex sync.Mutex // guards the fields below
-	// agent is nil unless a ledger is open. pendingBytes were sent without one, also by earlier processes, and enter the next.
-	agent        *Agent
-	pendingBytes uint64
-	isLoaded     bool
+	mutex sync.Mutex
+	// agent is guarded by mutex, and is nil unless a ledger is open.
+	agent *Agent
 }
 
-// getPendingPath returns the file that holds pendingBytes as 8 bytes in little-endian order.
-func (t *roleTraffic) getPendingPath() string {
-	return filepath.Join(pki.GetStateDirectory(t.home), "pending-traffic-v1")
-}
-
-// loadPendingLocked is deferred to the first use, because the process has no lock of the home when it creates t.
-func (t *roleTraffic) loadPendingLocked() {
-	if t.isLoaded || t.home == "" {
-		return
-	}
-	if encoded, _ := os.ReadFile(t.getPendingPath()); len(encoded) == binary.Size(t.pendingBytes) {
-		t.pendingBytes += binary.LittleEndian.Uint64(encoded)
-	}
-	t.isLoaded = true
-}
-
-// storePendingLocked neither syncs nor fails, because no disk may delay a withdrawal or a takeover.
-func (t *roleTraffic) storePendingLocked() {
-	if t.home == "" {
-		return
-	}
-	if file, err := os.OpenFile(t.getPendingPath(), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_ = errors.Join(binary.Write(file, binary.LittleEndian, t.pendingBytes), file.Close())
-	}
+func newRoleTraffic(home string) *roleTraffic {
+	return &roleTraffic{pending: pendingtraffic.NewCounter(home)}
 }
 
 // countWrite is a client.ByteCounts.PrepareWrite. It never fails, because an agent whose store has failed must hand over its lease.
@@ -77,9 +50,7 @@ func (t *roleTraffic) countWrite(sizeBytes int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.agent == nil {
-		t.loadPendingLocked()
-		t.pendingBytes += uint64(sizeBytes)
-		t.storePendingLocked()
+		t.pending.AddBytes(sizeBytes)
 		return nil
 	}
 	_ = t.agent.byteCounts.PrepareWrite(sizeBytes)
@@ -90,17 +61,30 @@ func (t *roleTraffic) countWrite(sizeBytes int) error {
 // setAgent follows the opening of the agent's ledger. With nil, it precedes its closing.
 func (t *roleTraffic) setAgent(agent *Agent) {
 	t.mutex.Lock()
+	t.agent = agent
+	t.mutex.Unlock()
+	t.recordPending()
+}
+
+// recordPending moves the pending bytes to the ledger, if one is open.
+func (t *roleTraffic) recordPending() {
+	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.agent = agent; agent == nil {
+	if t.agent == nil || t.pending == nil {
 		return
 	}
-	if t.loadPendingLocked(); t.pendingBytes > 0 {
-		agent.byteCounts.Sent.Add(t.pendingBytes)
-		if agent.ledger.Flush(time.Now()) == nil { // Otherwise the next agent counts them again.
-			t.pendingBytes = 0
-			t.storePendingLocked()
+	if pendingBytes := t.pending.RefreshCount(); pendingBytes > 0 {
+		t.agent.byteCounts.Sent.Add(pendingBytes)
+		if t.agent.ledger.Flush(time.Now()) == nil { // Otherwise the next call counts them again.
+			t.pending.SubtractBytes(pendingBytes)
 		}
 	}
+}
+
+// recordStandbyTraffic returns once a crash cannot hide sizeBytes, which the standby has sent.
+func (a *Agent) recordStandbyTraffic(sizeBytes uint64) error {
+	a.byteCounts.Sent.Add(sizeBytes)
+	return a.byteCounts.PrepareWrite(0)
 }
 
 // trafficObserver tells the ledger about each transmission of a delta, and passes the traffic on to Config.Observer.

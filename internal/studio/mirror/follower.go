@@ -36,6 +36,8 @@ type FollowerConfig struct {
 	Home        string
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
+	// SubtractTraffic, if set, is pendingtraffic.Counter.SubtractBytes.
+	SubtractTraffic func(recordedBytes uint64) (pendingBytes uint64)
 	// FileSystem holds the store. Nil selects the operating system's.
 	FileSystem vfs.FS
 }
@@ -44,6 +46,8 @@ type FollowerConfig struct {
 type Follower struct {
 	replica *replica
 	pin     Pin
+	// subtractTraffic may be nil.
+	subtractTraffic func(recordedBytes uint64) (pendingBytes uint64)
 	// writeCount is the number of items that Follow has received.
 	writeCount atomic.Uint64
 }
@@ -63,7 +67,7 @@ func OpenFollower(config FollowerConfig) (*Follower, error) {
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	follower := &Follower{replica: newReplica(config.Home, tables, database), pin: config.Credentials}
+	follower := &Follower{replica: newReplica(config.Home, tables, database), pin: config.Credentials, subtractTraffic: config.SubtractTraffic}
 	// A crash as the agent may have left a reservation, which only this home knows of.
 	traffic := ledger.New(database, func() uint64 { return 0 })
 	if err := errors.Join(account.TrackOwnerToken(config.Home, tables), deleteRemovedFiles(config.Home, tables, tables.ListRecords()),
@@ -138,6 +142,9 @@ func (f *Follower) serveRequests(connection *stream, id string) (err error) {
 		}
 		if response, err = f.handleRequest(request); err != nil {
 			response = &mirrorpb.Response{Error: strings.ToValidUTF8(err.Error(), "?")}
+		}
+		if f.subtractTraffic != nil {
+			response.PendingTrafficBytes = f.subtractTraffic(request.GetRecordedTrafficBytes())
 		}
 	}
 }

@@ -43,16 +43,23 @@ type session struct {
 	// writes is the next request, and writeBytes the size of its values.
 	writes     []*mirrorpb.Item
 	writeBytes int
+	// recordedTrafficBytes is that field of the next request.
+	recordedTrafficBytes uint64
 }
 
 func (s *session) callFollower(request *mirrorpb.Request) (*mirrorpb.Response, error) {
-	request.Header = s.connection.buildHeader()
+	request.Header, request.RecordedTrafficBytes = s.connection.buildHeader(), s.recordedTrafficBytes
 	if err := cmp.Or(s.ctx.Err(), s.replica.guard.checkHome()); err != nil {
 		return nil, err
 	} else if err := s.connection.sendMessage(request); err != nil {
 		return nil, err
 	}
-	return s.receiveResponse()
+	response, err := s.receiveResponse()
+	// The follower reports the bytes again unless it gets the next request, so a reconciliation that keeps failing must not record them.
+	if err == nil && s.hasCaughtUp.Load() && s.config.RecordTraffic != nil {
+		s.recordedTrafficBytes, err = response.GetPendingTrafficBytes(), s.config.RecordTraffic(response.GetPendingTrafficBytes())
+	}
+	return response, err
 }
 
 func (s *session) receiveResponse() (*mirrorpb.Response, error) {

@@ -38,6 +38,8 @@ type SourceConfig struct {
 	Pin     Pin
 	// MergeMix stores the result of store.Store.MergeOtherMix.
 	MergeMix func(store.OtherMix) error
+	// RecordTraffic, if set, adds bytes that the follower's home has sent to the ledger.
+	RecordTraffic func(sizeBytes uint64) error
 	// StopAgent is called with ErrRestartRequired.
 	StopAgent func(error)
 	Logger    *slog.Logger

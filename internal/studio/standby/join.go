@@ -15,12 +15,12 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/common/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/common/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/common/rpc"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/pendingtraffic"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
@@ -63,7 +63,8 @@ func Join(ctx context.Context, request JoinRequest) (*apiv1.AgentLease, error) {
 		EnrollmentFingerprint: response.EnrollmentFingerprint,
 	}
 	uncertified, keyErr := pki.NewUncertifiedCredentials(token.GetStudio(), key, response.Authority)
-	dial, dialErr := client.NewDialer(profile.ProxyURL)
+	traffic := pendingtraffic.NewCounter(request.Home)
+	dial, dialErr := traffic.NewDialer(profile.ProxyURL)
 	if err := cmp.Or(keyErr, dialErr); err != nil {
 		return nil, err
 	}
@@ -81,6 +82,10 @@ func Join(ctx context.Context, request JoinRequest) (*apiv1.AgentLease, error) {
 	}
 	if err := credentials.Save(request.Home, profile); err != nil {
 		return nil, err
+	}
+	// An earlier state directory would make checkJoinRequest refuse a repetition.
+	if atomicfile.CreateDirectory(pki.GetStateDirectory(request.Home), 0o700) == nil {
+		traffic.RefreshCount()
 	}
 	return response.Lease, errors.Join(pki.MigrateStudioProfile(request.Home), token.DiscardKey(request.Home))
 }

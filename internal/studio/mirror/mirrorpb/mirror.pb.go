@@ -92,9 +92,11 @@ type Request struct {
 	// The follower returns the values of these items.
 	Reads []*Item `protobuf:"bytes,3,rep,name=reads,proto3" json:"reads,omitempty"`
 	// The follower stores these items durably, in order.
-	Writes        []*Item `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Writes []*Item `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The part of the previous response's pending_traffic_bytes that the agent's ledger has recorded.
+	RecordedTrafficBytes uint64 `protobuf:"varint,5,opt,name=recorded_traffic_bytes,json=recordedTrafficBytes,proto3" json:"recorded_traffic_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -155,6 +157,13 @@ func (x *Request) GetWrites() []*Item {
 	return nil
 }
 
+func (x *Request) GetRecordedTrafficBytes() uint64 {
+	if x != nil {
+		return x.RecordedTrafficBytes
+	}
+	return 0
+}
+
 // Response is from the follower. Its first one has only a header and follower_id.
 type Response struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -164,9 +173,11 @@ type Response struct {
 	// The result of bucket_digests, with digests, or that of reads, with values.
 	Items []*Item `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
 	// Why the follower ends the connection.
-	Error         string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// What the follower's home has sent to the coordinator, and no ledger has.
+	PendingTrafficBytes uint64 `protobuf:"varint,6,opt,name=pending_traffic_bytes,json=pendingTrafficBytes,proto3" json:"pending_traffic_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -232,6 +243,13 @@ func (x *Response) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *Response) GetPendingTrafficBytes() uint64 {
+	if x != nil {
+		return x.PendingTrafficBytes
+	}
+	return 0
 }
 
 // Item is one record or file.
@@ -313,19 +331,21 @@ const file_internal_studio_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06Header\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12)\n" +
 	"\x10restore_sequence\x18\x02 \x01(\x04R\x0frestoreSequence\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xd5\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x8b\x02\n" +
 	"\aRequest\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.sketchmix.studio.mirror.HeaderR\x06header\x12%\n" +
 	"\x0ebucket_digests\x18\x02 \x03(\x06R\rbucketDigests\x123\n" +
 	"\x05reads\x18\x03 \x03(\v2\x1d.sketchmix.studio.mirror.ItemR\x05reads\x125\n" +
-	"\x06writes\x18\x04 \x03(\v2\x1d.sketchmix.studio.mirror.ItemR\x06writes\"\xdc\x01\n" +
+	"\x06writes\x18\x04 \x03(\v2\x1d.sketchmix.studio.mirror.ItemR\x06writes\x124\n" +
+	"\x16recorded_traffic_bytes\x18\x05 \x01(\x04R\x14recordedTrafficBytes\"\x90\x02\n" +
 	"\bResponse\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.sketchmix.studio.mirror.HeaderR\x06header\x12\x1f\n" +
 	"\vfollower_id\x18\x02 \x01(\tR\n" +
 	"followerId\x12+\n" +
 	"\x11different_buckets\x18\x03 \x03(\rR\x10differentBuckets\x123\n" +
 	"\x05items\x18\x04 \x03(\v2\x1d.sketchmix.studio.mirror.ItemR\x05items\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"u\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x122\n" +
+	"\x15pending_traffic_bytes\x18\x06 \x01(\x04R\x13pendingTrafficBytes\"u\n" +
 	"\x04Item\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\rR\n" +
