@@ -20,8 +20,14 @@ An error such as "has already ended" now also follows the sync of that end.
 
 **Cost.** Those three commands fail on a cut-off agent with an unfinished mix, after the 45 s in which a command looks for a successor. Nothing changes while the standby is out of sync.
 
-**What remains.** An agent that restarts while it is cut off takes the ends in its store for replicated, although the standby may lack those of the last second (unreplicated-end). Taking none for replicated would keep
-a laptop that starts without a network from drawing, so a fix needs a stored position of the replication, which was not built. A promotion can lose what was shown.
+**Second fix (unreplicated-end).** An agent that restarted while it was cut off took every end in its store for replicated. On real processes, it showed a mix as failed that had ended after its standby was killed.
+Taking none for replicated would keep a laptop that starts without a network from drawing. The store now gets a local key before each end, and the agent deletes it within a second of the next
+replication, and at a handover. A stored time of the last replication was rejected by reasoning: it would be compared across restarts with a wall clock that can go back.
+
+**Its cost.** With a standby, one more sync in each second in which a mix ends. An agent that crashes and restarts while it is cut off also hides the ends that were replicated in its last 2 s,
+until it reaches the standby or the coordinator.
+
+**What remains.** A rebuild of a damaged store drops those keys. A promotion can lose what was shown.
 The members' roles, and the state in the answer to a change, come from the coordinator and are not stored. They include no version and no end.
 
-**Tests.** `TestCutOffAgentShowsNoMixThatItsStandbyCouldContradict`, `TestEndThatAnErrorReportsOutlastsAPowerLoss`. `TestCutOffAgentShowsLiveMixesWhileItsStandbyIsOutOfSync` bounds the cost.
+**Tests.** `TestCutOffAgentShowsNoMixThatItsStandbyCouldContradict`, `TestRestartedCutOffAgentShowsOnlyTheEndsThatItsStandbyHas`, `TestEndThatAnErrorReportsOutlastsAPowerLoss`. `TestCutOffAgentShowsLiveMixesWhileItsStandbyIsOutOfSync` bounds the cost.

@@ -10,6 +10,7 @@ IDs: K14, K15, K16. They were recorded by the project's developers (models).
 - **Open.** Before the ping that shows a new difference, a node's inputs are those of a correct one. The only remedy is to hold each answer
   until a majority has confirmed a hash that covers it. That adds a tick and a ping to every round, and needs all live records in every hash
   instead of 1/32, which takes about 1% of a node's CPU at 3,000 mixes. It was not built, and would not cover memory that is corrupted after the hash.
+  A shorter period than 32 ticks would shorten the 8 s in proportion, and raise that CPU time in the same proportion. It would remove no wrong answer before the first comparison, and was not built either.
   Test: `TestKnownBugDivergedNodeAnswersUntilAPeerAnnouncesItsHash`.
 
 ## K15: one disk stall, or CPU starvation, moved a node's studios

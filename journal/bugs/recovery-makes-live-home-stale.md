@@ -40,5 +40,9 @@ The returning home no longer becomes stale by chance for a pair that is newer th
 **Open (recovery-undo).** The live home is stale if a change that the copy has recorded is undone before it scans, such as a pair that was added and deleted again. That equals a directory that lags behind the copy's.
 Above about 4,000 conditions, which is 2,000 admitted pairs, only the digests apply (`TestKnownBugPairThatOnlyARestoredCopyHasSeenMakesTheLiveHomeStale`).
 
+**Attempt.** A prototype dropped the condition that the skipping home knows each added pair. The live home of that test then stayed current. So did the one of `TestRandomPairChangesAroundARecovery` whose
+directory lacked a private pair that the copy had recorded, although it could not have held a later copy of that sketch in a shared style. The prototype was removed. Dropping the condition only for pairs of shared styles
+was rejected by reasoning: if the copy is the studio's new home and has seen a pair added and deleted, the returning home would skip both records, and deposit that pair once its lagging directory has the addition.
+
 **Tests.** `TestRandomPairChangesAroundARecovery`, `TestRecoveryBetweenTwoDeletionsLeavesTheLiveHomeCurrent`, `TestHomeSkipsAScanOnlyIfItsConditionsHold`,
 `TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent`, `TestHomeSkipsOnlyTheScansThatItHasMadeInTheSameOrder`, `TestHomeSkipsNoOwnerDecision`, and a step of `TestRandomRecoveriesOfRunningHomes`.

@@ -8,7 +8,14 @@ Found by an independent tester (a model).
 
 **Fix.** The agent stores the reuses that it has read. Within one cluster a later report replaces them, because a rejected generator is no reuse. Those that a later cluster lacks are kept.
 
-**Open.** A reuse that the owner had not listed before the restore is still lost (lost-reuse). The requester's [report of lost mixes](restore-loses-delivery.md) would have to name each origin, and reach
-its other members. That was not attempted. The holder stays listed through the origin mix.
+**Second fix (lost-reuse).** A reuse that the owner had not listed was still lost. On real processes, a member of only the origin listed nothing of it, and a member of both mixes only the later delivery.
+The requester's [report of lost mixes](restore-loses-delivery.md) now repeats each origin with the successful mixes that have reused it and that the coordinator lacks. The coordinator stores one entry
+per reuse and member of the origin, and `studio uses` shows those that its list lacks as the requester's statements. A deleted mix keeps the numbers of its origins for this.
 
-**Tests.** `TestOwnerKeepsTheReusesThatItHasListed`. `TestKnownBugRestoreLosesAReuseThatTheOwnerHasNotListed` is an expected failure.
+One entry per origin with a list of reuses was rejected by reasoning: a second restore would have to replace it, and each replacement makes the owner read all entries again, without a bound.
+
+**Cost.** Fields in the messages of feature level 5, one in a mix's record, and the table `reported-reuses`. Reuses count toward a requester's 2,048 entries, after its deliveries.
+
+**Limit.** As for deliveries, a requester that never connects again, has lost its records or runs 2f407166 reports nothing. Neither does it for a mix that it has deleted under 2f407166.
+
+**Tests.** `TestOwnerKeepsTheReusesThatItHasListed`, `TestOwnerLearnsOfReusesThatARestoreHasLost`, which replaces the expected failure, and `TestLostReusesArePagedAndNeedLostNumbers`.

@@ -8,6 +8,13 @@ drop from a mix that continued, and an end that the command had reported as an e
 **Cause.** The command stored the decision, but not the coordinator's response that it showed. It cannot open the store, which needs free disk space.
 
 **Fix.** It stores the response in the table `deferred_mix_responses`, which the next agent records before it serves. A summary would have been shorter, but its merge emits no event.
-On a full disk the veto still succeeds, and the response is not stored (full-disk-veto). Storing it in the reserve of 128 KiB was rejected, because a later withdrawal may need that space.
 
-**Test.** `TestRestartedAgentShowsWhatAVetoWithoutItHasShown`.
+**Second fix (full-disk-veto).** On a full disk the veto succeeded, and the response was not stored. Storing it in the reserve of 128 KiB was rejected, because a later withdrawal may need that space.
+A record file now has a second reserve of 64 KiB, which ordinary writes leave to responses and restrictions. On a full ext4 image, with the files cut to the size at which ordinary writes fail, the next
+agent showed 2 of 3 vetoed mixes as waiting before, and none afterwards.
+
+**Cost.** 64 KiB in each of the two record files.
+
+**What remains.** A veto and its response took 1.3 KB for a mix of two studios, so the reserve lasts for about 50. The command warns from then on.
+
+**Tests.** `TestRestartedAgentShowsWhatAVetoWithoutItHasShown`, and `TestFullDiskKeepsALimitedNumberOfResponsesToVetoes`, which ends with the expected failure.
