@@ -17,7 +17,7 @@ argues why no fix exists. **Open** means that no attempt is on record.
 | R7 | A cut-off agent serves reads | Fixed | cut-off-agent-serves-reads |
 | R8 | A disk image counts as its home | Limit | lease-after-rollback.md rejects the counter |
 | R9 | A rollback names the wrong holder | Fixed | original-reports-for-its-copy |
-| R10 | A restore loses deliveries | Fixed in part | restore-loses-delivery; lost-reuse is open |
+| R10 | A restore loses deliveries | Fixed | restore-loses-delivery; restore-loses-reuses |
 | R11 | A recovery that loses a first commit admits older agents | Fixed in 2f407166 | The review read an outdated journal. `TestRecoveryKeepsALostFirstCommit` repeats the commit from a roster. Without one, it is the limit K9. |
 | R12 | A replaced key or a full disk prevents a withdrawal | Limit | |
 | R13 | Deposits reveal membership | Attempted | leakage.md: from 0.65 to 0.54 at 128 pixels |
