@@ -15,6 +15,6 @@ agent showed 2 of 3 vetoed mixes as waiting before, and none afterwards.
 
 **Cost.** 64 KiB in each of the two record files.
 
-**What remains.** A veto and its response took 1.3 KB for a mix of two studios, so the reserve lasts for about 50. The command warns from then on.
+**What remains.** Of 60 vetoes of mixes of two studios on that image, the first 40 stored their responses. The command warns from then on.
 
 **Tests.** `TestRestartedAgentShowsWhatAVetoWithoutItHasShown`, and `TestFullDiskKeepsALimitedNumberOfResponsesToVetoes`, which ends with the expected failure.
