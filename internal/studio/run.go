@@ -33,7 +33,7 @@ import (
 // reportTimeout bounds one attempt to report to a new generation of the cluster.
 const reportTimeout = 30 * time.Second
 
-// maxPortRetryCount bounds the consecutive starts of a role that are repeated because its worker port was taken.
+// maxPortRetryCount bounds the consecutive starts of a role that are repeated because a port that it has chosen was taken.
 const maxPortRetryCount = 3
 
 // roleRunner runs the roles of one home, one after another.
@@ -87,9 +87,10 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 			r.reportToNewGeneration(ctx)
 		}
 		// A port that the owner has not chosen was free a moment ago, but any connection of this machine can take it.
-		isChosenHere := r.config.WorkerListenAddress != config.WorkerListenAddress
-		if isChosenHere && isListenError(err, r.config.WorkerListenAddress) && portRetryCount < maxPortRetryCount {
-			r.logger.Warn("the home chooses its worker port again", "error", err)
+		isChoiceTaken := r.config.WorkerListenAddress != config.WorkerListenAddress && isListenError(err, r.config.WorkerListenAddress) ||
+			r.config.LANListenAddress != config.LANListenAddress && isListenError(err, r.config.LANListenAddress)
+		if isChoiceTaken && portRetryCount < maxPortRetryCount {
+			r.logger.Warn("the home chooses its ports again", "error", err)
 			portRetryCount, err = portRetryCount+1, nil
 		} else {
 			portRetryCount = 0

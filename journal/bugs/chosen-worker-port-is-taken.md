@@ -6,5 +6,6 @@
   and any of them can take it meanwhile. The home then exited, although its owner had chosen no port.
 - **Fix.** The home chooses a port again and repeats the start of its role, up to 3 times in a row. A port that the owner has chosen is still an error.
 - **Test.** `TestHomeChoosesAnotherWorkerPortIfItsChoiceIsTakenBeforeItListens`.
-- **Left.** The port of the page on the LAN has the same window, once in each process.
+- **The page's port on the LAN** had the same window. A tester (a model) started a real standby beside a program that held that port for 20 ms in every 50, and 6 of 14 starts exited.
+  The same repetition now covers it, and a gateway that fails to listen closes its other listeners. The test is `TestHomeChoosesAnotherPagePortIfItsChoiceIsTakenBeforeItListens`.
 - **Cost.** None.

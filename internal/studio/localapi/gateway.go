@@ -124,7 +124,7 @@ func NewGateway(config GatewayConfig) *Gateway {
 
 type closerKey struct{}
 
-// beginRole requires the home's lock. Its first call opens the listeners, also one with TLS if lanAddress is set, and publishes the
+// beginRole requires the home's lock. Its first successful call opens the listeners, also one with TLS if lanAddress is set, and publishes the
 // loopback URL and a token of the owner.
 func (g *Gateway) beginRole(lanAddress string, findProofKey func(keyID string) []byte) error {
 	g.mutex.Lock()
@@ -139,6 +139,8 @@ func (g *Gateway) beginRole(lanAddress string, findProofKey func(keyID string) [
 		}
 	}
 	if err != nil {
+		g.closeListeners()
+		g.endpoints = endpoints{} // The next call begins again.
 		return err
 	}
 	return atomicfile.WriteFile(agentclient.GetAddressPath(g.config.Home), g.formatAddress())
@@ -169,6 +171,10 @@ func (g *Gateway) Close() {
 	}
 	_ = g.server.Close()
 	g.cancelRequests()
+	g.closeListeners()
+}
+
+func (g *Gateway) closeListeners() {
 	for _, listener := range g.listeners {
 		_ = listener.Close()
 	}
