@@ -26,6 +26,6 @@ The release keeps a small lead in this score, but its sketches have strokes wher
 The difference of charcoal's curves from the model's pixels falls from 0.164 to 0.119. Three of its blends gain too. In 48 other styles and blends, 1 of 288 sketches changes, at the same difference.
 A limit of 3 pixels without a least length also changed a style with buttons. A higher limit for the grain's evenness changed nothing by itself.
 
-**Open.** A still fainter grain becomes strokes (faint-grain).
+A still fainter grain became strokes until [a later fix](curves-lose-spots-gaps-and-grain.md) (faint-grain).
 
 **Tests.** `TestWideDarkGrayOutlineKeepsItsGray` and `TestCharcoalGrainIsNotTracedAsLines`.

@@ -33,3 +33,15 @@ returns the pages. `TestDecoderProcessOfAVIFPhotoStaysWithinTheMemoryBudget` mea
 
 **Open (files/08).** `TestOneAVIFPhotoFitsTheMemoryBudget` is the expected failure, now at 24 megapixels. The old and the new copy still exist together. wazero avoids that only if the
 runtime is configured to reserve the memory, and v0.4.4 of the AVIF module, the only version available, creates its own. Refusing large photos would keep the budget, but is worse than the bug.
+
+**Third attempt (files/08), not kept.** `go:linkname` replaced the module's private runtime with one whose allocator reserves the memory, so that it is never copied.
+
+| Peak of the child for a photo, MiB | As it is | With reserved memory |
+|---|---|---|
+| 12 megapixels | 496 | 263 |
+| 12 megapixels, 4:4:4 with transparency | 709 | 433 |
+| 12 megapixels, 10 bits | 671 | 559 |
+| 24 megapixels | 963 | 501 |
+
+The module's own memory is 21 bytes per pixel at 8 bits and 30 at 10, so files above about 29 and 13 megapixels would still exceed the budget. That partial gain would make every AVIF file depend
+on a private variable of another module. A release of that module that accepts a context would give the same gain safely.

@@ -34,6 +34,13 @@ That is 8% less error for three times the longest stage. All twelve blends pass 
 The mean of the finder's logits for a photo and its mirror image changes 17 of 372 `test` photos by over 5% of the mask. Of the 20 that change most, 3 became better and about 5 worse (model-labelled),
 at twice the finder's time. Most of them have a shadow or a reflection inside the outline, which both views agree on. They need a finder that is trained on such masks.
 
+Two later attempts added the logits of further passes, on the same photos at 128 pixels. The 24 that change most were viewed (model-labelled).
+
+| Further passes | Change by over 5% | Of the 24 |
+|---|---|---|
+| The backdrop's colors from all pixels over 6 away from the first mask | 17 | About 3 are better and 8 worse |
+| That, and the photo reduced to 81% in a padding | 116 | Nearly all are worse: the padding hides the backdrop's colors |
+
 ## sparse-trunk
 
 The set-up is that of leads-of-the-state-machine.md. Each cell has the final relative error of the descent, and of a sum of random changes.

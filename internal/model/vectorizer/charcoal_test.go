@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/model/curve"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
@@ -46,7 +46,20 @@ func TestCharcoalGrainIsNotTracedAsLines(t *testing.T) {
 	require.NoError(t, checkGrain(1.2))
 }
 
-func TestKnownBugFaintGrainIsTracedAsLines(t *testing.T) {
+func TestFaintGrainIsNotTracedAsLines(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "faint-grain", checkGrain(0.7))
+	for _, amplitude := range []float32{0.5, 0.7, 0.9} {
+		require.NoError(t, checkGrain(amplitude), "amplitude %g", amplitude)
+	}
+}
+
+func TestFaintTopstitchingOnAWashIsNotGrain(t *testing.T) {
+	t.Parallel()
+	const dashCount = 30
+	shapes := []curve.Shape{buildSkirt(0, 60), buildSkirt(2, 255)}
+	for index := range dashCount / 2 {
+		left := 75 + 7*float64(index)
+		shapes = append(shapes, buildShape(1.5, 105, left, 185.5, left+3, 185.5), buildShape(1.5, 105, left, 205.5, left+3, 205.5))
+	}
+	require.Len(t, vectorizeLayers(t, rasterizeShapes(shapes...))[LineLayer], dashCount)
 }

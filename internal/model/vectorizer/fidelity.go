@@ -4,63 +4,10 @@ import (
 	"math"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
-	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
 // maxLostArea is the largest core area, in pixels, of the tones and textures that a drawing may lose without a second attempt.
 const maxLostArea = 60
-
-// attempt is one tracing of a sketch, with its differences from the raster.
-type attempt struct {
-	parts      sketchParts
-	isFaithful bool
-	// wrongArea counts only the marks on tones, which other regions can correct.
-	lostArea, wrongArea float64
-	// loss exceeds 1 if the ink is distorted, or if lostArea or wrongArea exceeds its maximum.
-	loss float64
-}
-
-// traceFaithfully returns the most editable parts that show ink, which is part of a sketch of the given size: strokes with fills and
-// washes, or else strokes on all tones, or else flat tones within the outline, or else only tones.
-func traceFaithfully(ink plane.Plane, size int, limit nodeLimit) sketchParts {
-	// Without strokes, a drawing is hard to edit. So only a loss of a whole feature leads to that.
-	const maxLostAreaWithStrokes, maxWrongAreaWithLines = 8 * maxLostArea, 2 * maxWrongArea
-	const maxLossShare = 0.7 // A smaller gain is not worth the further shapes.
-	marks, smoothed := newMarkReference(ink), removeCheckerboard(ink)
-	silhouette := findSilhouette(smoothed)
-	runAttempt := func(keepsTones bool) attempt {
-		parts := traceParts(smoothed, silhouette, keepsTones, limit)
-		rendered, distortion := parts.chooseLines(ink, marks)
-		var lostArea, wrongArea float64
-		if !parts.isGrainy { // Grain has every tone, and another attempt would turn it into strokes.
-			lostArea = measureLostArea(rendered, ink)
-			_, wrongArea = marks.measureWrongAreas(rendered)
-		}
-		loss := max(distortion, lostArea/maxLostArea, wrongArea/maxWrongArea)
-		return attempt{parts, isFaithful(rendered, ink, parts.isOmitted, size), lostArea, wrongArea, loss}
-	}
-	best := runAttempt(false)
-	if size > minTracedSize && (!best.isFaithful || best.loss > 1) { // In a smaller sketch, no region is wider than a stroke.
-		second := runAttempt(true)
-		isCloser := second.loss < max(1, maxLossShare*best.loss) && second.lostArea <= max(best.lostArea, maxLostAreaWithStrokes)
-		if second.isFaithful && (!best.isFaithful || isCloser) {
-			best = second
-		}
-	}
-	if !best.isFaithful || best.lostArea > maxLostAreaWithStrokes {
-		return sketchParts{shading: traceAllTones(ink)}
-	}
-	if best.wrongArea > maxWrongAreaWithLines {
-		// Many fine lines would become soft shapes that no editor can handle, so the tones must be flat and much closer.
-		flat := sketchParts{shading: traceFlatTones(ink, best.parts.outline, marks, limit), outline: best.parts.outline}
-		if len(flat.shading) > 0 {
-			if _, wrongArea := marks.measureWrongAreas(rasterizePlane(flat.buildDrawing(0), ink)); wrongArea <= maxWrongArea {
-				return flat
-			}
-		}
-	}
-	return best.parts
-}
 
 // measureLostArea returns the core area in which ink is an even tone and rendered has another one, or in which ink is a texture
 // that rendered lacks.
@@ -68,6 +15,7 @@ func measureLostArea(rendered, ink plane.Plane) float64 {
 	const noiseSigma = 0.6 // The blur removes the checkerboard of generators, and two thirds of the finest stripes.
 	const evenRadius, maxEvenRange, maxToneError, darkInk = 2, 0.08, 0.045, 0.88
 	const textureRadius, minTextureRange, minKeptShare = 4, 0.06, 0.55
+	hasLostStripes := findLostStripes(rendered, ink, minKeptShare)
 	rendered, ink = rendered.Blur(noiseSigma), ink.Blur(noiseSigma)
 	localRanges, inkRanges, renderedRanges := measureRanges(ink, evenRadius), measureRanges(ink, textureRadius), measureRanges(rendered, textureRadius)
 	hasWrongTone, hasLostTexture := plane.New(ink.Width, ink.Height), plane.New(ink.Width, ink.Height)
@@ -77,12 +25,12 @@ func measureLostArea(rendered, ink plane.Plane) float64 {
 		hasLostTexture.Values[index] = plane.ConvertBool(inkRange > minTextureRange && renderedRanges.Values[index] < minKeptShare*inkRange)
 	}
 	// A single lost speck does not survive the second erosion.
-	return measureCoreArea(hasWrongTone, 1) + measureCoreArea(hasLostTexture, textureRadius+2)
+	return measureCoreArea(hasWrongTone, 1) + max(measureCoreArea(hasLostTexture, textureRadius+2), measureCoreArea(hasLostStripes, textureRadius))
 }
 
 // measureRanges returns the difference between the largest and the least value within radius of each pixel.
 func measureRanges(source plane.Plane, radius int) plane.Plane {
-	return applyFunction(kernel.Combine, kernel.Constants{1, -1}, dilatePlane(source, radius), erodePlane(source, radius))
+	return subtractPlanes(dilatePlane(source, radius), erodePlane(source, radius))
 }
 
 // measureCoreArea returns the number of the pixels of mask that an erosion by radius leaves.
@@ -127,6 +75,12 @@ func computeDistortion(rendered, ink plane.Plane) float64 {
 	isDrawn, isExpected := rendered.SelectAbove(threshold), ink.SelectAbove(threshold)
 	unmatchedShare := (computeUnmatchedShare(isDrawn, isExpected) + computeUnmatchedShare(isExpected, isDrawn)) / 2
 	return max(misplacedInk/max(totalInk, 1)/maxMisplacedShare, unmatchedShare/maxUnmatchedShare)
+}
+
+// measureSquaredError returns the mean squared difference after a blur of 1 pixel.
+func measureSquaredError(rendered, ink plane.Plane) float32 {
+	difference := subtractPlanes(rendered, ink).Blur(1)
+	return multiplyPlanes(difference, difference).ComputeMean()
 }
 
 // computeUnmatchedShare returns the share of mask that is over 1 pixel away from other.

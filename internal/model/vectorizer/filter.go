@@ -39,9 +39,13 @@ func multiplyPlanes(first, second plane.Plane) plane.Plane {
 	return applyFunction(kernel.Multiply, kernel.Constants{}, first, second)
 }
 
+func subtractPlanes(first, second plane.Plane) plane.Plane {
+	return applyFunction(kernel.Combine, kernel.Constants{1, -1}, first, second)
+}
+
 // mixPlanes returns first where weights is 0, and second where it is 1.
 func mixPlanes(first, second, weights plane.Plane) plane.Plane {
-	result, difference := clonePlane(first), applyFunction(kernel.Combine, kernel.Constants{1, -1}, second, first)
+	result, difference := clonePlane(first), subtractPlanes(second, first)
 	kernel.ApplyFlat(kernel.AddProduct, kernel.Constants{}, result.Values, difference.Values, weights.Values)
 	return result
 }

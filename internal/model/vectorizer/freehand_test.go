@@ -39,9 +39,10 @@ func checkCrossingStrokes(strokeCount int, washInk uint8) error {
 func TestCurvesOfCrossingStrokesOnAWashMatchThePixels(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkCrossingStrokes(60, 70))
+	require.NoError(t, checkCrossingStrokes(60, 20))
 }
 
-func TestKnownBugCurvesOfCrossingStrokesOnALightWashDifferFromThePixels(t *testing.T) {
+func TestKnownBugCurvesOfCrossingStrokesOnPaperDifferFromThePixels(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "freehand-curves", checkCrossingStrokes(60, 20))
+	knownbug.ExpectFailure(t, "freehand-curves", checkCrossingStrokes(90, 0))
 }

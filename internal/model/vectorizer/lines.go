@@ -8,7 +8,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model/curve"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model/nn"
-	"github.com/sketchmix/sketchmix/internal/model/nn/kernel"
 )
 
 // sampleSpacing is the largest distance between the points of a polyline that is measured or fitted.
@@ -36,7 +35,7 @@ type line struct {
 
 // traceLines returns the lines that are not part of outline or wide.
 func traceLines(ink plane.Plane, outline []*stroke, wide regions) []line {
-	contrast := applyFunction(kernel.Combine, kernel.Constants{1, -1}, ink, wide.tones)
+	contrast := subtractPlanes(ink, wide.tones)
 	// Lines continue 3 pixels into a solid fill, so that no gap remains.
 	solids := dilatePlane(wide.solids, 1)
 	isEntry := dilatePlane(ink.CombineValues(solids, func(ink, solid float32) float32 { return plane.ConvertBool(solid < 0.3 && ink > 0.5) }), 3)

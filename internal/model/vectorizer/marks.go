@@ -10,7 +10,7 @@ const maxWrongArea = 80
 type markReference struct {
 	// lightest and darkest are the extrema within shiftRadius. smoothed lacks the checkerboard of generators.
 	lightest, darkest, smoothed plane.Plane
-	// isOnTone is 1 in the gray areas and on their borders.
+	// isOnTone is 1 in the gray areas and on their borders. It omits the lightest ones, whose lines another attempt would turn into tones.
 	isOnTone plane.Plane
 }
 
@@ -18,18 +18,18 @@ type markReference struct {
 const shiftRadius = 2
 
 func newMarkReference(ink plane.Plane) *markReference {
-	const toneRadius, minTone, maxTone, minToneArea = 3, 0.1, 0.88, 1000 // Wide or merged strokes are darker or smaller.
-	isGray := erodePlane(ink, toneRadius)
-	for index, floor := range isGray.Values {
-		isGray.Values[index] = plane.ConvertBool(floor > minTone && floor < maxTone)
+	const toneRadius, minLightTone, minTone, maxTone, minToneArea = 3, 0.03, 0.1, 0.88, 1000 // Wide or merged strokes are darker or smaller.
+	floors := erodePlane(ink, toneRadius)
+	findCores := func(minFloor float32) plane.Plane {
+		isGray := floors.MapValues(func(floor float32) float32 { return plane.ConvertBool(floor > minFloor && floor < maxTone) })
+		return removeSmallComponents(erodePlane(isGray, 1), minToneArea)
 	}
-	cores := removeSmallComponents(erodePlane(isGray, 1), minToneArea)
-	if cores.ComputeMean() == 0 {
+	if findCores(minLightTone).ComputeMean() == 0 {
 		return nil
 	}
 	return &markReference{
 		lightest: erodePlane(ink, shiftRadius), darkest: dilatePlane(ink, shiftRadius), smoothed: ink.Blur(0.4),
-		isOnTone: dilatePlane(cores, toneRadius+2),
+		isOnTone: dilatePlane(findCores(minTone), toneRadius+2),
 	}
 }
 

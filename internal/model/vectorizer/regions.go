@@ -36,27 +36,26 @@ type regions struct {
 	isGrainy bool
 }
 
-// findRegions takes every region for a tone if keepsTones is set, even a narrow or black one, or one of merged lines.
-func findRegions(ink, isOutline plane.Plane, penWidth float64, keepsTones bool) regions {
+func findRegions(ink, isOutline plane.Plane, penWidth float64, options traceOptions) regions {
 	radius := min(max(int(0.7*penWidth+1.5), 4), 9)
-	if keepsTones {
+	if options.keepsTones {
 		radius = 3
 	}
 	opened, means := openPlane(ink.Blur(0.6), radius), ink.Blur(1.5)
 	// The blur in opened fills the gaps between dense lines, which the envelope keeps.
 	envelope := openPlane(ink, radius)
 	solidMask, isNearSolid := findSolids(ink, opened, isOutline, penWidth)
-	if keepsTones {
+	if options.keepsTones {
 		clear(solidMask.Values)
 		clear(isNearSolid.Values)
 	}
 	result := regions{solids: multiplyPlanes(ink, solidMask).Blur(0.5), isOmitted: multiplyPlanes(isNearSolid, dilatePlane(solidMask, 1).Invert())}
-	if result.isGrainy = detectGrain(ink, opened, envelope, means, isNearSolid); result.isGrainy {
+	if result.isGrainy = options.isFaintGrain || detectGrain(ink, opened, envelope, means, isNearSolid); result.isGrainy {
 		// The opening of a grainy tone is far below its mean. The second operand keeps the blur from spreading it.
 		limit := applyFunction(kernel.Combine, kernel.Constants{2.5}, opened, opened)
 		result.tones = applyFunction(kernel.Minimum, kernel.Constants{}, openPlane(means, radius), limit)
 	} else {
-		result.tones = closeHalos(selectEvenTones(ink, opened, envelope, means, isNearSolid, keepsTones), means)
+		result.tones = closeHalos(selectEvenTones(ink, opened, envelope, means, isNearSolid, options.keepsTones), means)
 	}
 	var interior []int
 	for index, value := range erodePlane(result.tones, 2).Values {

@@ -64,10 +64,21 @@ func countNodes(shapes []curve.Shape) (count int) {
 	return count
 }
 
-// nodeLimit bounds the nodes of a whole drawing, and those of its tones.
-type nodeLimit struct{ totalCount, toneCount int }
+// nodeLimit bounds the nodes of a whole drawing, and those of its tones. pathCount bounds only the corrections of a first tracing.
+type nodeLimit struct{ totalCount, toneCount, pathCount int }
 
-var editableNodeLimit, noNodeLimit = nodeLimit{2450, 1900}, nodeLimit{math.MaxInt, math.MaxInt}
+var editableNodeLimit, noNodeLimit = nodeLimit{2450, 1900, 790}, nodeLimit{math.MaxInt, math.MaxInt, math.MaxInt}
+
+// subtractShapes returns the totalCount and the pathCount that remain beside shapes.
+func (l nodeLimit) subtractShapes(shapes []curve.Shape) nodeLimit {
+	l.totalCount -= countNodes(shapes)
+	for _, shape := range shapes {
+		l.pathCount -= len(shape.Paths)
+	}
+	return l
+}
+
+func (l nodeLimit) isExceeded() bool { return l.totalCount < 0 || l.pathCount < 0 }
 
 // countToneNodes returns how many nodes the tones may have beside otherShapes.
 func (l nodeLimit) countToneNodes(otherShapes []curve.Shape) int {
@@ -114,10 +125,19 @@ var grainOptions = fillOptions{minArea: 2, fit: curve.FitOptions{Tolerance: 0.5,
 // traceGrain traces a texture, which hides the steps between its tones. With too many nodes it first loses levels, because a coarser
 // fit removes the texture itself.
 func traceGrain(grain plane.Plane, maxNodeCount int) []curve.Shape {
-	if shapes, isComplete := fitTones(traceToneContours(grain, listLevels(10)), grainOptions, maxNodeCount); isComplete {
+	return traceGrainLevels(grain, 10, 6, maxNodeCount)
+}
+
+// traceFaintGrain is traceGrain with steps below the contrast of a faint grain.
+func traceFaintGrain(grain plane.Plane, maxNodeCount int) []curve.Shape {
+	return traceGrainLevels(grain, 20, 14, maxNodeCount)
+}
+
+func traceGrainLevels(grain plane.Plane, levelCount, reducedLevelCount, maxNodeCount int) []curve.Shape {
+	if shapes, isComplete := fitTones(traceToneContours(grain, listLevels(levelCount)), grainOptions, maxNodeCount); isComplete {
 		return shapes
 	}
-	return traceEditableTones(grain, listLevels(6), grainOptions, maxNodeCount)
+	return traceEditableTones(grain, listLevels(reducedLevelCount), grainOptions, maxNodeCount)
 }
 
 // traceAllTones traces the whole sketch as tones with steep edges.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
 // checkStripeContrast returns an error unless dark stripes with lighter gaps of 1 pixel keep over a third of their contrast after tracing.
@@ -43,5 +44,19 @@ func TestFaintFineStripesStayStripes(t *testing.T) {
 
 func TestFaintGapsBetweenTheFinestStripesStayVisible(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "fine-stripes", checkStripeContrast(2, 200))
+	for _, gapInk := range []uint8{200, 210} {
+		require.NoError(t, checkStripeContrast(2, gapInk))
+	}
+}
+
+func TestCheckerboardOfAGeneratorIsNotStripes(t *testing.T) {
+	t.Parallel()
+	pixels := buildTonedSkirt(220, func(x, y int) uint8 { return uint8(200 + 40*((x+y)%2)) })
+	ink := plane.DecodeBytes(pixels, testSize)[0]
+	require.Zero(t, measureCoreArea(findLostStripes(ink.Blur(1), ink, 0.55), 4))
+}
+
+func TestKnownBugStripesBelowATenthOfTheContrastVanish(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "fine-stripes", checkStripeContrast(3, 220))
 }

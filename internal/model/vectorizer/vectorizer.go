@@ -15,7 +15,7 @@ import (
 const (
 	// ShadingLayer has nested fills for the ink that is neither flat nor made of strokes.
 	ShadingLayer = "shading"
-	// WashLayer has the flat gray fills.
+	// WashLayer has the flat fills under the strokes.
 	WashLayer = "washes"
 	// LineLayer has the strokes other than the outline.
 	LineLayer = "lines"
@@ -58,30 +58,52 @@ func traceDrawing(pixels []uint8, size int, minLineLength float64, limit nodeLim
 type sketchParts struct {
 	shading, washes, fills []curve.Shape
 	lines, outline         []*stroke
+	// gaps are the fills of traceGaps, above the washes.
+	gaps []*stroke
 	// measuredLines is the alternative to lines in which each stroke has its own ink and width.
 	measuredLines []*stroke
 	// isOmitted and isGrainy are those of regions.
 	isOmitted plane.Plane
 	isGrainy  bool
+	// hasFaintGrain is set if the lines show a grain that detectGrain has missed.
+	hasFaintGrain bool
 }
 
-// traceParts takes the result of removeCheckerboard and its silhouette. It passes keepsTones to traceOutline and findRegions.
-func traceParts(ink, silhouette plane.Plane, keepsTones bool, limit nodeLimit) (parts sketchParts) {
-	outline, penWidth := traceOutline(ink, silhouette, keepsTones)
+// traceOptions holds what differs between the attempts at one sketch.
+type traceOptions struct {
+	// keepsTones takes every region for a tone, even a narrow or black one, or one of merged lines.
+	keepsTones bool
+	// isFaintGrain takes the tones for grain, whatever detectGrain reports.
+	isFaintGrain bool
+	// spots are the strokes that separateSpots has removed from the ink.
+	spots []*stroke
+}
+
+// traceParts takes the result of removeCheckerboard and its silhouette.
+func traceParts(ink, silhouette plane.Plane, options traceOptions, limit nodeLimit) (parts sketchParts) {
+	outline, penWidth := traceOutline(ink, silhouette, options.keepsTones)
 	parts.outline = assignPens(convertToStrokes(outline, false), outlineWidthRatio, false)
-	wide := findRegions(ink, rasterizePlane(widenStrokes(parts.outline, 0.5), ink), penWidth, keepsTones)
+	wide := findRegions(ink, rasterizePlane(widenStrokes(parts.outline, 0.5), ink), penWidth, options)
 	parts.fills, parts.isOmitted, parts.isGrainy = wide.traceSolids(ink), wide.isOmitted, wide.isGrainy
 	traced := traceLines(ink, parts.outline, wide)
 	isDense := areLinesDense(traced, silhouette)
 	lines := convertToStrokes(traced, isDense)
+	parts.hasFaintGrain = !wide.isGrainy && hasFaintGrain(lines)
 	parts.measuredLines = copyWithMeasuredInks(lines)
 	parts.lines = assignPens(removeSmudges(lines), lineWidthRatio, isDense)
 	darkenOutline(parts.outline, parts.lines)
+	if len(options.spots) > 0 {
+		parts.lines, parts.measuredLines = sortByInk(append(parts.lines, options.spots...)), sortByInk(append(parts.measuredLines, options.spots...))
+	}
 	switch {
 	case wide.isGrainy:
 		parts.lines, parts.measuredLines = selectLongStrokes(parts.lines, minLineLengthOnGrain), nil
 		grain := removeStrokes(ink, wide.tones, slices.Concat(parts.outline, parts.lines))
-		parts.shading = traceGrain(multiplyPlanes(grain, limitToOutline(silhouette, parts.outline)), limit.countToneNodes(parts.listOtherShapes()))
+		traceTones := traceGrain
+		if options.isFaintGrain {
+			traceTones = traceFaintGrain
+		}
+		parts.shading = traceTones(multiplyPlanes(grain, limitToOutline(silhouette, parts.outline)), limit.countToneNodes(parts.listOtherShapes()))
 	case wide.hasShading:
 		tones := multiplyPlanes(wide.tones.Blur(0.7), limitToOutline(silhouette, parts.outline))
 		parts.shading = traceShading(tones, limit.countToneNodes(parts.listOtherShapes()))
@@ -100,10 +122,17 @@ func (p sketchParts) listOtherShapes() []curve.Shape {
 	return slices.Concat(p.fills, listShapes(lines), listShapes(p.outline))
 }
 
+func (p sketchParts) listAllShapes() (shapes []curve.Shape) {
+	for _, layer := range p.buildDrawing(0) {
+		shapes = append(shapes, layer.Shapes...)
+	}
+	return shapes
+}
+
 func (p sketchParts) buildDrawing(minLineLength float64) curve.Drawing {
 	return slices.DeleteFunc(curve.Drawing{
 		{Name: ShadingLayer, Shapes: p.shading},
-		{Name: WashLayer, Shapes: p.washes},
+		{Name: WashLayer, Shapes: slices.Concat(p.washes, listShapes(selectLongStrokes(p.gaps, minLineLength)))},
 		{Name: LineLayer, Shapes: listShapes(selectLongStrokes(p.lines, minLineLength))},
 		{Name: FillLayer, Shapes: p.fills},
 		{Name: OutlineLayer, Shapes: listShapes(p.outline)},
