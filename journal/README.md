@@ -137,6 +137,7 @@ present one. [bugs/](bugs) has one file per bug.
 - [Independent check of all promises](promise-check-final.md)
 - [Independent check before the release](promise-check-release.md)
 - [Independent check of grants, list changes and damaged disks](promise-check-grants.md)
+- [Independent check at the end of the bug round](promise-check-round-end.md)
 - [Tests that depended on the host](host-dependent-tests.md)
 - [Review of the tests that changed after 09d6f8be](review-of-changed-tests.md)
 - [Bugs that left the list without a successor test](delisted-bugs.md)

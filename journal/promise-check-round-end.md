@@ -1,0 +1,59 @@
+# Independent check at the end of the bug round
+
+A tester (a model) who wrote none of the code ran nodes, agents, standbys, workers and trainers of c7530d31 as separate processes, under load and faults, on a shared and overloaded machine. The checker of
+[the earlier check](promise-check-grants.md) was lost, so its rules were written again. It has about 90 rules and counters, and reads the commands' answers, the agents' histories and logs, the audit, the ledgers and the exported generators.
+
+## What the checker and the loads gained
+
+- Each setting of a style is a register that the owner's commands write. Every grant, upload, version, delivery, reuse and status must agree with a value that it could have at that time.
+- A grant precedes its use, follows the approval, and obeys a pause and a veto. No mix completes from an ended deposit or origin. A first list ends the standing deposit for later mixes.
+- A home lacks a decision only after a rollback, a failed disk or a restriction in the other home.
+- Lists last, and a command repeats no flag. Commands also run in stopped homes.
+- The new faults are a full disk during catch-up, full disks on all nodes at once, and disks that fail every call while the process runs.
+
+Two loads each detected all 46 planted violations. The register's load detected a planted rollback of all disks, once its writer paused for that: before, the next write had hidden it.
+
+## Results
+
+The last run had 13 loads, and took 6.4 minutes. `sketchmix verify` passed on the histories of the first six.
+
+| Load | Mixes | Faults | Violations |
+|---|---|---|---|
+| 3 nodes, all ordinary faults, studios' rollbacks | 333 | 87 | 0 |
+| 5 nodes, also with 3 recoveries, replacements, joins and removals | 390 | 76 | 0 |
+| Mostly lists, approvals and grants; two standbys, 11 takeovers | 170 | 70 | 0 |
+| Round trips of 600 ms, connections cut inside messages, 123 uploads above 32 KiB | 63 | 56 | 0 |
+| Four standbys, restrictions in either home, 45 takeovers | 165 | 75 | 0; 2 outdated refreshes in an earlier run |
+| Full and failing disks, 347 uploads above 32 KiB | 166 | 54 | 0 |
+| Designers' and owners' writes across 11 takeovers of at most 14.6 s | 25 | 21 | 0 in 35,453 entries |
+| A register on 3 and 5 nodes, with 512 writes and 4 recoveries | | 138 | 0 |
+| Damaged files of a home, interrupted restores | | 24 | 0 |
+| A refresh across a takeover, with a grant and with a standing deposit | 4 | 2 | 2 |
+
+These counts follow the last three excuses below, which removed six alarms from that run.
+
+## Finds at c7530d31
+
+| Find | Evidence | Cause |
+|---|---|---|
+| After a takeover, a refresh gets the partner's previous drawings, if the agent had imported added pairs and not yet trained them. The owner is also advised to run `studio style adopt`, although both homes read one directory. | 7 of 8 runs, and 0 of 2 with a restart instead. Release 2f407166 fails only without a standing deposit. | The update starts before the successor's first comparison of the directory, and fails. A refresh does not wait for a failed update. |
+| `studio veto` in a stopped home makes the synchronized successor stale, which ends all its standing deposits. | A script, which passes with the veto in the successor's home. It may explain the earlier check's late import. | Any committed record that a home lacks makes it stale. |
+| An approved mix emits `approval_requested` again if its deposit ends before its completion. The mix completes without a second approval. | A script, which passes without the deletion. | The view and the event read the coordinator's flag, and not the home's decision. |
+| Just after a takeover, the agent's status lacked a restriction that a command in the other home had confirmed. | Twice, at 600 ms. No script. | The agent learns of it from the coordinator. |
+| At 600 ms, 3 of 9 clean stops handed over only after 14 s. | One load. No script. | Probably the 2 s for releasing the lease. |
+
+## What the checker excuses
+
+The third and fourth finds, and a style whose spectrum is within 25% of being nearest to its own (K4, twice), are printed and do not fail a run. These cases pass silently, and each was added after reading the record of an alarm:
+
+- A style is private after all its pairs were replaced.
+- A lost generator is unrecoverable after a list that ends its deposit, or after an unconfirmed `share` or `pause`, whose commit no history has.
+- A refresh lacks the added pairs of a stale home.
+- A home is stale after its pairs changed while its disk refused writes.
+- A restriction in a home that was just rolled back drops the mixes that its older list forbids.
+- A refresh lacks added pairs in a studio that has held any pair back.
+
+## Not checked
+
+No load had terms, agents of 2f407166, a restore of the cluster, or mixes across a recovery that warns. None reached the hourly sweep, a grant's lifetime or the limits on deposits. The loads of mixes do not
+assert the time of a takeover, because each change of the leader seems to prolong the lease: three made one take 28 s.
