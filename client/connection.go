@@ -179,7 +179,9 @@ func (c *connection) Do(request *http.Request) (*http.Response, error) { return 
 
 // RoundTrip implements http.RoundTripper.
 func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
-	request.Header["User-Agent"], request.Header[apiv1.InstanceHeader] = nil, c.instanceHeader
+	if request.Header["User-Agent"] = nil; c.instanceHeader != nil {
+		request.Header[apiv1.InstanceHeader] = c.instanceHeader
+	}
 	request.Header[apiv1.ProtocolHeader] = []string{strconv.Itoa(apiv1.MaxProtocolVersion)}
 	if c.isInstanceTentative != nil && c.isInstanceTentative() {
 		request.Header[apiv1.TentativeInstanceHeader] = c.instanceHeader

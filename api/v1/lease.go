@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// NoInstance fences every process of a studio whose lease is not held. An agent's instance is odd.
+const NoInstance = 2
+
 // HasStandby reports whether the studio has two homes. l may be nil.
 func (l *AgentLease) HasStandby() bool { return len(l.GetHomes()) == 2 }
 

@@ -83,7 +83,7 @@ func TestRemovalWithoutAnAgentEndsTheSharing(t *testing.T) {
 	require.False(t, response.Msg.GetStyles()[0].GetSharing().IsShared())
 }
 
-func TestVetoBesideAStandbyEndsTheDepositAtLevel4(t *testing.T) {
+func TestVetoBesideAStandbyLeavesTheMixAtLevel4(t *testing.T) {
 	_, studios := enrollLearningStudiosAtLevel(t, 4, 2)
 	requester, member := studios[0], studios[1]
 	laptop := startLaptop(member.testStudio)
@@ -98,7 +98,8 @@ func TestVetoBesideAStandbyEndsTheDepositAtLevel4(t *testing.T) {
 	laptop.stopAgent()
 	response, err := member.openHomeService().VetoMix(t.Context(), connect.NewRequest(getNumberSelector(mix)))
 	require.NoError(t, err)
-	require.Equal(t, "false", response.Header().Get(agentclient.ConfirmedHeader), "the other home can still upload for the mix")
+	require.Equal(t, "true", response.Header().Get(agentclient.ConfirmedHeader))
+	require.False(t, response.Msg.GetMix().GetStatus().GetMembers()[1].IsActive())
 	_, err = requester.agent.client.GetDeposit(requester.ctx, mix.GetMix().GetSpec().GetNumber(), 1)
 	require.NotNil(t, apiv1.FindRefusal(err))
 }

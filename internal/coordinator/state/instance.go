@@ -15,7 +15,7 @@ func (m *Machine) GetInstance(studioID string) uint64 {
 	case found == nil:
 		return 0
 	case found.Lease.HasStandby():
-		return cmp.Or(found.Instance, noInstance)
+		return cmp.Or(found.Instance, apiv1.NoInstance)
 	default:
 		return found.Instance
 	}

@@ -15,8 +15,6 @@ const (
 	// LeaseDuration is the silence, on the logical clock, after which a standby may take over. Heartbeats renew a lease through
 	// Presence, so it adds no log entry.
 	LeaseDuration = 10 * time.Second
-	// noInstance fences every process of a studio whose lease is not held. An agent's instance is odd.
-	noInstance = 2
 
 	maxLeaseUpdateBytes    = 4096
 	maxRemovedHomeKeyCount = 32

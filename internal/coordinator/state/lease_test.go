@@ -13,7 +13,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 )
 
 const (
@@ -254,15 +253,4 @@ func TestVetoNeedsNoLeaseFromLevel5(t *testing.T) {
 	f.requireRefused(newDrop("a", 1, "b"), instanceFenced)
 	f.requireRefused(newDrop("a", 1, "a", "b"), instanceFenced)
 	require.False(t, f.requireApplied(newDrop("a", 1, "a")).Mix.Status.Members[1].IsActive())
-}
-
-func TestKnownBugVetoNeedsTheLeaseAtLevel4(t *testing.T) {
-	f := newLeaseFixture(t)
-	f.requireApplied(newCreate("mix", "b", "a"))
-	var violation error
-	if refusal := f.applyCommand(newDrop("a", 1, "a")).Refusal; refusal != nil {
-		require.Equal(t, instanceFenced, refusal.GetCode())
-		violation = refusal
-	}
-	knownbug.ExpectFailure(t, "level4-veto", violation)
 }

@@ -64,26 +64,26 @@ func (h homeService) VetoMix(ctx context.Context, request *selectorRequest) (res
 			return newMixEndedError(mix)
 		}
 		veto, drop := mixes.BuildVeto(account.OwnerName, home.GetPolicy().Studio, mix.GetSpec())
-		// Below feature level 5, a studio with a standby leaves a mix only through its agent, but can end the deposit that the mix would use.
+		// Below feature level 5, a studio with a standby leaves a mix only under its lease. If that fails, a report still ends the mix's deposit.
 		// The client's level is 0 until its session has a response, which can follow that of GetMix. The mix's level is a lower bound.
 		spec := mix.GetSpec()
-		needsAgent := home.HasStandby && cmp.Or(home.Client.GetFeatureLevel(), spec.GetFeatureLevel()) < 5
-		if index := spec.FindMember(home.GetPolicy().Studio); needsAgent && index >= 0 {
+		needsLease := home.HasStandby && cmp.Or(home.Client.GetFeatureLevel(), spec.GetFeatureLevel()) < 5
+		if index := spec.FindMember(home.GetPolicy().Studio); needsLease && index >= 0 {
 			veto.WithdrawnStyles = []string{spec.GetRequest().GetCohort()[index].GetStyle()}
 		}
 		if err := home.Restrict(veto); err != nil {
 			return err
 		}
-		var dropErr error
-		if !needsAgent {
-			dropCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-			defer cancel()
-			var dropped *apiv1.Mix
-			dropped, dropErr = home.Client.DropMembers(dropCtx, drop)
-			mix = cmp.Or(dropped, mix)
+		dropMembers := home.Client.DropMembers
+		if needsLease {
+			dropMembers = home.Client.DropMembersUnderLease
 		}
+		dropCtx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		defer cancel()
+		dropped, dropErr := dropMembers(dropCtx, drop)
+		mix = cmp.Or(dropped, mix)
 		result, err := synchronizeHome(ctx, home)
-		result.isConfirmed = result.isConfirmed && dropErr == nil && !needsAgent
+		result.isConfirmed = result.isConfirmed && dropErr == nil
 		response = connect.NewResponse(&apiv1.LocalMix{Mix: mix, IsVetoed: true, Explanation: "The studio’s owner has vetoed it."})
 		response.Header().Set(agentclient.ConfirmedHeader, result.formatHeader())
 		if err == nil && apiv1.FindRefusal(dropErr).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED {
