@@ -11,4 +11,9 @@ ID: withdrawn-average. A tester (a model) read it in the code. A test of the sta
 - **Considered.** Withholding the version until the replacement arrives would block the mix: only a refused `GetDeposit` starts a replacement, and a requester
   sends that after it has the version. The delta would also still be in it. A real fix commits a second version, which the hash chain, the reuse rules and
   agents of 2f407166 do not allow for. It was not built. It would not stop a requester that wants the delta, because a mix commits only while its requester is online, and sends the version at once.
+- **On real processes.** A requester stores its version, so only one that has missed the delivery gains anything. It was stopped just before the commit and killed, and one of two partners withdrew.
+  The restarted requester downloaded the average of all three, and the mix ended as `partial`.
+- **Attempt.** `findVersions` also refused an unfinished mix whose version has an ended deposit or a dropped member, in 8 lines that do not touch `Apply`. The requester then did not get the average, but its mix
+  was still `running` after 60 s and 13 refused downloads, and could never complete. The agent could fail the mix on that refusal, but one of 2f407166 would not. Any veto or deleted pair during the download of
+  a version, which takes seconds on a slow link, would also fail a mix that must continue with the other partners or a replacement. The attempt was discarded.
 - **Tests.** `TestVersionOfAMixThatAWithdrawalHasFailedIsRefused`. `TestVersionOfAMixThatContinuesLacksAnEndedDeposit` is the expected failure.
