@@ -5,7 +5,7 @@ import "fmt"
 // RunWithHomeLock calls update while no other process changes the identity of c's home, and after c has adopted the revocation
 // lists that they have stored. The lock is not reentrant.
 func (c *Credentials) RunWithHomeLock(update func() error) error {
-	home := c.getHome()
+	home := c.GetHome()
 	if home == "" {
 		return update()
 	}
@@ -20,7 +20,8 @@ func (c *Credentials) RunWithHomeLock(update func() error) error {
 	return update()
 }
 
-func (c *Credentials) getHome() string {
+// GetHome returns the directory of the credentials, which is empty until Save.
+func (c *Credentials) GetHome() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.home

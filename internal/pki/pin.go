@@ -75,7 +75,7 @@ func (c *Credentials) readPin(path string) (stored pin, isValid bool) {
 // updatePin merges the home's pin and additions into that of the process, and stores the result if it differs. The result takes
 // effect even if it cannot be stored.
 func (c *Credentials) updatePin(additions ...pin) (merged pin, err error) {
-	home := c.getHome()
+	home := c.GetHome()
 	path := filepath.Join(GetIdentityDirectory(home), PinFile)
 	mergeStoredPin := func() (isStored bool) {
 		var stored pin

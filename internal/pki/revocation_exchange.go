@@ -59,7 +59,7 @@ func (c *Credentials) InstallRevocationList(signed []byte) error {
 	if err != nil || !c.revocations.adoptList(list, c.loadKeyPair()) {
 		return err
 	}
-	return c.RunWithHomeLock(func() error { return c.writeRevocationList(c.getHome()) })
+	return c.RunWithHomeLock(func() error { return c.writeRevocationList(c.GetHome()) })
 }
 
 // adoptList takes the key pair of the process as own, which is nil only for credentials that have no sockets.

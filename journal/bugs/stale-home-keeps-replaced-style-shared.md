@@ -4,7 +4,13 @@ Found by an independent tester (a model). It is a regression of [an unreleased f
 
 - **How it showed.** After the replacement of a lost machine, the owner replaced all pairs of a style with `--end-with-withdrawal`. The home showed it as private, but the coordinator still shared it, also after the owner's confirmation.
 - **Cause.** No scan of a stale home narrowed the coordinator's consent, because the complete home may have shared the new pairs.
-- **Fix.** That exception applies only to a style that is unconfirmed, and did not have the pairs that the studio last shared.
-- **Left.** For such a style, the status names the wider sharing, and `studio share none` ends it (stale-replacement). No fix was built: the commit point has one digest per style, which cannot tell
-  such a replacement from one that the complete home has shared and added to since. `TestKnownBugStaleHomeKeepsAReplacedStyleWithOtherPairsShared` shows it.
-- **Test.** `TestStaleHomeWithdrawsAReplacedStyleOnlyIfItHadTheLastSharedPairs`.
+- **First fix.** That exception applied only to a style that was unconfirmed, and did not have the pairs that the studio last shared. This left stale-replacement: the commit point had one digest per style,
+  which cannot tell such a replacement from one that the complete home has shared and added to since. One excepted style also hid the other replacements of its scan.
+- **Second fix.** The digests have a sample of each shared named style: keyed hashes of 8 pairs. The exception applies to one style at a time, and only if that has a sampled pair. On real processes, with and without a
+  new join, the partner stops drawing after a replacement, and keeps drawing if the directory has the lost home's later pairs and 5 more.
+- **Rejected by reasoning.** Comparing the new pairs with the digest fails, because the scan that finds the old pairs gone removes that digest before the new ones are decoded. Withdrawing only after a join
+  misses a restore that keeps the key. A generation in the digests misses a second replacement.
+- **A wrong guess.** At first only the agent had the key, so a command in a stopped copy withdrew the live home's style. `TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent` showed it.
+- **Cost.** Each commit has about 90 more bytes and the name for each shared named style. Samples are omitted first at the digests' limit. Without one, as after a commit by 2f407166, a stale home's scan withdraws
+  a replaced style although the studio may have shared it again. So it does if all 8 pairs are gone.
+- **Tests.** `TestStaleHomeWithdrawsAReplacedStyleUnlessTheStudioSharesItsNewPairs`, `TestRepeatedReplacementHidesNoOtherOfTheSameScan`, `TestHomeWithoutAScanKeyKeepsTheSamples`.

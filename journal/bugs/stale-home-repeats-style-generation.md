@@ -10,7 +10,14 @@ Found by an independent tester (a model).
   now raises the published generation to that time, if the home lacks records and the coordinator does not share the name.
 - **Later still.** By reading, and then in a test: a style that the backup had shared kept its generation, so sharing it again resumed the mixes of a later, withdrawn style of its name. A withdrawal that
   the home adopts from the coordinator now raises the generation at the next `studio share` too (`TestSharingABackupsStyleEndsNoWithdrawalOfALaterOne`).
-- **Left.** If the later style was still shared at the restore, the restored home's own withdrawal and sharing resume its mixes (backup-generation). Raising the generation there too would end
-  the mixes of every unchanged style at its first withdrawal after a restore. Partners cannot end a mix at a lower generation, because a new home counts from 1.
-- **Cost.** If the style is the one that the lost home had withdrawn, the partners' earlier mixes do not resume, and need a refresh.
-- **Tests.** `TestStyleOfAHomeThatLacksRecordsRepeatsNoGeneration`, `TestHomeThatLacksRecordsSharesNoStyleUnderAWithdrawnGeneration`.
+- **Last (backup-generation).** If the later style was still shared at the restore, the restored home's own withdrawal and sharing resumed its mixes. On real processes, so did a shorter and then
+  a longer list, and a withdrawal after the confirmation. The home took "has been shared in this log" for "is the style that partners hold".
+- **Its fix.** A generation is trusted only once the owner has shared or confirmed the style after the last record that the home lacks. That decision raises it if the coordinator does not share the name, or
+  shares it with [none of the style's pairs](stale-home-keeps-replaced-style-shared.md). A confirmed, unchanged style still resumes after a withdrawal. None of the three sequences resumes the mix on real processes.
+- **Rejected by reasoning.** A raise at every first widening would end all partners' mixes of an unchanged style when one partner is added. Partners cannot end a mix at a lower generation, because a new home counts from 1.
+  They could do so after a withdrawal, but an offline partner sees none.
+- **Cost.** Partners' mixes under `--end-with-withdrawal` need a refresh if the style is the one that the lost home had withdrawn, or if a stale home withdraws it before confirming it.
+  They also end when the owner confirms a style that has none of the 8 sampled pairs.
+- **Without a sample,** a confirmation takes the style for the one that the coordinator shares. That concerns a new home without the keyring, and a last commit by 2f407166.
+- **Tests.** `TestStyleOfAHomeThatLacksRecordsRepeatsNoGeneration`, `TestHomeThatLacksRecordsSharesNoStyleUnderAWithdrawnGeneration`, `TestSharingABackupsStyleEndsNoWithdrawalOfTheRestoredHome`,
+  `TestBackupsStyleGetsANewGenerationOnlyIfTheCoordinatorSharesAnother`.

@@ -1,13 +1,11 @@
 package decisions
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
@@ -74,13 +72,11 @@ func TestSharingABackupsStyleEndsNoWithdrawalOfALaterOne(t *testing.T) {
 	require.Equal(t, generation, restored.shareSummerStyle(t, "paris"), "the same style resumes")
 }
 
-func TestKnownBugSharingABackupsStyleEndsTheRestoredHomesWithdrawalOfALaterOne(t *testing.T) {
+func TestSharingABackupsStyleEndsNoWithdrawalOfTheRestoredHome(t *testing.T) {
 	t.Parallel()
 	restored, laterGeneration := restoreBeforeReplacement(t, false)
 	restored.shareSummerStyle(t)
-	var violation error
-	if generation := restored.shareSummerStyle(t, "paris"); generation <= laterGeneration {
-		violation = fmt.Errorf("generation %d resumes a mix that holds generation %d", generation, laterGeneration)
-	}
-	knownbug.ExpectFailure(t, "backup-generation", violation)
+	generation := restored.shareSummerStyle(t, "paris")
+	require.Greater(t, generation, laterGeneration)
+	require.False(t, restored.GetPolicy().MayRepeatGeneration("summer"))
 }

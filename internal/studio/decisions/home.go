@@ -8,6 +8,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
 // OpenEnrolled is Open for the home of credentials, whose enrollment it imports. It sets the fields of config that follow from
@@ -18,6 +19,9 @@ func OpenEnrolled(
 	config Config, credentials *pki.Credentials, cluster *client.Client, hasRevision func(style string, revision uint64) bool,
 ) (*Log, error) {
 	config.Studio = credentials.GetIdentity().Name
+	if config.ScanKey == nil {
+		config.ScanKey = sealing.ReadScanKey(credentials.GetHome())
+	}
 	if config.Coordinator == nil {
 		config.Coordinator = NewCoordinator(cluster)
 	}

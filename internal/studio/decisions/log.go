@@ -47,7 +47,7 @@ type Config struct {
 	DefersRevocations bool
 	// IsRestoredCopy is set in a home that may run only to recover an item from its backup.
 	IsRestoredCopy bool
-	// ScanKey is the key of the conditions under which another home skips the records of scans.
+	// ScanKey is the key of the conditions under which another home skips the records of scans, and that of policy.Input.
 	ScanKey []byte
 	// listForeignRevisions returns whether the studio has published a catalogue entry, and the styles whose revision in it this
 	// home has never had.
@@ -85,7 +85,7 @@ type Log struct {
 func Open(config Config) (*Log, error) {
 	log := &Log{config: config, trigger: make(chan struct{}, 1), exchange: semaphore.NewWeighted(1), changed: make(chan struct{})}
 	log.approvals.slot = semaphore.NewWeighted(1)
-	log.policy.Store(policy.Derive(policy.Input{Studio: config.Studio, DefersRevocations: config.DefersRevocations}, nil))
+	log.policy.Store(policy.Derive(policy.Input{Studio: config.Studio, DefersRevocations: config.DefersRevocations, ScanKey: config.ScanKey}, nil))
 	if err := log.loadRecords(); err != nil {
 		return nil, err
 	}

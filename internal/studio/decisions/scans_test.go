@@ -2,13 +2,10 @@ package decisions
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
@@ -69,51 +66,4 @@ func TestHomeSkipsNoOwnerDecision(t *testing.T) {
 	copied.recordScan("first", 'x')
 	complete.requireConfirmation(t)
 	require.ErrorIs(t, complete.GetPolicy().CheckAdmission(""), policy.ErrStale)
-}
-
-func TestStaleHomeWithdrawsAReplacedStyleOnlyIfItHadTheLastSharedPairs(t *testing.T) {
-	t.Parallel()
-	for _, hasLastSharedPairs := range []bool{true, false} {
-		coordinator, complete := startSharingHome(t)
-		backup := complete.copyRecords()
-		if hasLastSharedPairs {
-			require.NoError(t, complete.SetForbidsPrivateRequests(t.Context(), "owner", true))
-		} else {
-			require.NoError(t, complete.admitPairs('n'))
-		}
-		complete.requireConfirmation(t)
-		stale := coordinator.openLog(backup)
-		stale.requireConfirmation(t)
-		require.False(t, stale.GetPolicy().IsCurrent())
-		scanDigest := []byte("replaced")
-		require.NoError(t, stale.Restrict(&policypb.Record{
-			Id: stale.GenerateScanID(scanDigest), ScanDigest: scanDigest, Sharing: policy.ListStyleSharing(nil, ""),
-		}))
-		stale.requireConfirmation(t)
-		require.Equal(t, hasLastSharedPairs, policy.IsPrivate(coordinator.point.GetSharing(), ""))
-	}
-}
-
-func TestKnownBugStaleHomeKeepsAReplacedStyleWithOtherPairsShared(t *testing.T) {
-	t.Parallel()
-	coordinator, lost := startSharingHome(t)
-	backup := lost.copyRecords()
-	require.NoError(t, lost.admitPairs('n'))
-	lost.requireConfirmation(t)
-	stale := coordinator.openLog(backup)
-	stale.requireConfirmation(t)
-	scanDigest := []byte("pairs that the lost home never had")
-	require.NoError(t, stale.Restrict(&policypb.Record{
-		Id: stale.GenerateScanID(scanDigest), ScanDigest: scanDigest, Sharing: policy.ListStyleSharing(nil, ""),
-	}))
-	stale.requireConfirmation(t)
-	var violation error
-	if !policy.IsPrivate(coordinator.point.GetSharing(), "") {
-		violation = errors.New("the coordinator still shares the replaced style")
-	}
-	knownbug.ExpectFailure(t, "stale-replacement", violation)
-
-	require.NoError(t, stale.SetSharing(t.Context(), SharingCommand{Author: "owner", Sharing: &apiv1.Sharing{}}))
-	stale.requireConfirmation(t)
-	require.True(t, policy.IsPrivate(coordinator.point.GetSharing(), ""), "the documented remedy works")
 }

@@ -51,8 +51,8 @@ type State struct {
 	assignments    map[sketchKey][]*pb.Assignment
 	signatures     map[sketchKey]*resemblance.Signature
 	holdsAdditions bool
-	// digests caches the results of ComputeDigest by style name.
-	digests sync.Map
+	// digests and itemsInUse cache the results of ComputeDigest and ListItemsInUse by style name.
+	digests, itemsInUse sync.Map
 }
 
 // HoldsAdditions reports whether every new drawing of a shared style needs a release.
@@ -221,7 +221,7 @@ func NewBuilder(previous *State) *Builder {
 	previous = cmp.Or(previous, &State{})
 	return &Builder{state: State{
 		cloneMap(previous.stylesByID), cloneMap(previous.stylesByName), cloneMap(previous.assignments), cloneMap(previous.signatures),
-		previous.holdsAdditions, sync.Map{},
+		previous.holdsAdditions, sync.Map{}, sync.Map{},
 	}}
 }
 

@@ -39,7 +39,7 @@ func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
 		request.WithdrawnStyles = append(request.WithdrawnStyles, slices.DeleteFunc(p.ListMissedWidenings(), isShared)...)
 	}
 	request.WithdrawnStyles = slices.Compact(slices.Sorted(slices.Values(request.GetWithdrawnStyles())))
-	request.Digests = p.buildDigests(p.committed, request.GetWithdrawnStyles())
+	request.Digests = p.buildDigests(p.committed, sharing, request.GetWithdrawnStyles())
 	request.WithdrawnStyles = slices.DeleteFunc(request.WithdrawnStyles, p.isSecret)
 	return request
 }
@@ -53,20 +53,22 @@ func (p *Policy) buildReportedSharing() *apiv1.Sharing {
 		for _, record := range p.uncommitted {
 			if record.GetKind() == policypb.Kind_KIND_JOIN {
 				limit = p.addSafeguards(applyRepeatedJoin(limit, record))
-			} else if !p.mayBeOutdatedScan(record) {
-				limit = ApplySharing(limit, record)
+			} else {
+				limit = ApplySharing(limit, p.omitRepeatedReplacements(record))
 			}
 		}
 	}
 	return fitSafeguards(apiv1.IntersectSharing(enforced, p.omitSecretStyles(limit)), enforced)
 }
 
-// mayBeOutdatedScan reports whether record is a scan that may take a style for a replaced one which the complete home has shared. Such a
-// record only ends the style's deposits. That cannot be so if the style had the pairs that the studio last shared.
-func (p *Policy) mayBeOutdatedScan(record *policypb.Record) bool {
-	return !p.IsCurrent() && isAutomaticScan(record) && slices.ContainsFunc(record.GetSharing(), func(stated *apiv1.StyleSharing) bool {
-		return !slices.Contains(p.staleness.confirmedStyles, stated.GetStyle()) && !p.matchesDigest(p.committed.membership, stated.GetStyle())
-	})
+// omitRepeatedReplacements returns the consent that record states, without a scan's withdrawals of the replaced styles whose new pairs the
+// complete home has shared. Such a scan only ends the style's deposits.
+func (p *Policy) omitRepeatedReplacements(record *policypb.Record) *policypb.Record {
+	if p.IsCurrent() || !isAutomaticScan(record) {
+		return record
+	}
+	isRepeated := func(stated *apiv1.StyleSharing) bool { return p.compareSample(stated.GetStyle()) == sampleOverlapping }
+	return &policypb.Record{Kind: record.GetKind(), Sharing: slices.DeleteFunc(slices.Clone(record.GetSharing()), isRepeated)}
 }
 
 // addSafeguards returns sharing with the home's approvals, terms and policy. A join keeps them, and a removal ends them without a record.
@@ -110,8 +112,8 @@ func (p *Policy) omitSecretStyles(sharing *apiv1.Sharing) *apiv1.Sharing {
 }
 
 // buildDigests keeps the commit point's digest of a style whose pairs the home cannot verify. It omits that digest if the home has
-// changed the style since base, so that no other home continues with a pair that this one has withdrawn.
-func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.DecisionDigests {
+// changed the style since base, so that no other home continues with a pair that this one has withdrawn. sharing is the request's consent.
+func (p *Policy) buildDigests(base fold, sharing *apiv1.Sharing, withdrawnStyles []string) *apiv1.DecisionDigests {
 	stored, revocations := p.Point.GetLog().GetDigests(), p.buildRevocationDigests()
 	digests := &apiv1.DecisionDigests{Tokens: revocations[0], Workers: revocations[1], Models: revocations[2]}
 	digests.OnlineOnlyStyles = slices.DeleteFunc(p.ListOnlineOnlyStyles(), func(style string) bool {
@@ -130,7 +132,7 @@ func (p *Policy) buildDigests(base fold, withdrawnStyles []string) *apiv1.Decisi
 			digests.Styles = append(digests.Styles, &apiv1.StyleDigest{Style: style, Pairs: findStyleDigest(stored.GetStyles(), style)})
 		}
 	}
-	return p.fitDigests(digests)
+	return p.fitDigests(digests, sharing)
 }
 
 // isCurrentRestriction reports whether no record that the home lacks can have ended one of its restrictions. isListed says whether the
@@ -171,7 +173,7 @@ func (p *Policy) CheckWidening(widening *policypb.Record) (*apiv1.CommitDecision
 	}
 	return &apiv1.CommitDecisionsRequest{
 		Ids: []uint64{widening.GetId()}, IsWidening: true, Sharing: sharing,
-		WithdrawnStyles: widening.GetWithdrawnStyles(), Digests: next.buildDigests(p.final, widening.GetWithdrawnStyles()),
+		WithdrawnStyles: widening.GetWithdrawnStyles(), Digests: next.buildDigests(p.final, sharing, widening.GetWithdrawnStyles()),
 	}, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 )
 
 // GetGeneration returns the StyleProfile.generation of the latest style with name, or 0 if there has been none.
@@ -14,32 +15,34 @@ func (p *Policy) GetGeneration(name string) uint32 {
 	return generation
 }
 
-// MayRepeatGeneration reports whether partners could take the style for a withdrawn one of its name, if the home shared it now.
-// A style that the coordinator still shares ends no withdrawal.
+// MayRepeatGeneration reports whether partners could take the style for another one of its name, if the owner shared or confirmed it now.
+// That one is either withdrawn, or still shared with other pairs.
 func (p *Policy) MayRepeatGeneration(name string) bool {
-	if name == "" || !p.lacksRecords || !IsPrivate(p.Point.GetSharing(), name) {
+	if name == "" || !p.lacksRecords {
 		return false
 	}
-	_, wasShared := p.traceStyle(name)
-	return !wasShared
+	_, isChecked := p.traceStyle(name)
+	return !isChecked && (IsPrivate(p.Point.GetSharing(), name) || p.compareSample(name) == sampleDisjoint)
 }
 
-func (p *Policy) traceStyle(name string) (generation uint32, wasShared bool) {
+// traceStyle sets isChecked if the owner has shared or confirmed the style after the last record that the home lacks. That decision has
+// raised the generation if necessary.
+func (p *Policy) traceStyle(name string) (generation uint32, isChecked bool) {
 	var styleCount uint32
 	hasName := func(stated *apiv1.StyleSharing) bool { return stated.GetStyle() == name }
-	for _, next := range p.final.steps {
+	for index, next := range p.final.steps {
 		for _, style := range next.record.GetMembership().GetStyles() {
 			if style.GetName() == name && style.GetGeneration() >= styleCount {
 				styleCount = style.GetGeneration() + 1
-				generation, wasShared = max(generation+1, styleCount), false
+				generation, isChecked = max(generation+1, styleCount), false
 			}
 		}
-		if slices.ContainsFunc(next.record.GetSharing(), hasName) {
+		if slices.ContainsFunc(next.record.GetSharing(), hasName) || slices.Contains(next.record.GetConfirmation().GetStyles(), name) {
 			generation = max(generation, next.record.GetMinGeneration())
 			// A withdrawal that the home has adopted from the coordinator may be that of a later style of the name.
-			wasShared = wasShared && next.record.GetAuthor() != ""
+			isChecked = (isChecked && next.record.GetAuthor() != "") ||
+				(next.record.GetKind() == policypb.Kind_KIND_WIDENING && index >= p.outdatedStepCount)
 		}
-		wasShared = wasShared || !IsPrivate(next.sharing, name)
 	}
-	return generation, wasShared
+	return generation, isChecked
 }

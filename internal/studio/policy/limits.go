@@ -88,8 +88,8 @@ func (p *Policy) BuildOverflowWithdrawal() *policypb.Record {
 
 // fitDigests adds the references to digests, and omits what exceeds the coordinator's limit. An omission only makes a stale home more
 // cautious: it cannot verify a style's pairs without their digest, and without the list it takes every style for online-only.
-func (p *Policy) fitDigests(digests *apiv1.DecisionDigests) *apiv1.DecisionDigests {
-	pairDigests := slices.Concat(digests.GetStyles(), p.listScanReferences())
+func (p *Policy) fitDigests(digests *apiv1.DecisionDigests, sharing *apiv1.Sharing) *apiv1.DecisionDigests {
+	pairDigests := slices.Concat(digests.GetStyles(), p.listScanReferences(), p.listSampleReferences(sharing))
 	digests.Styles = p.listReferences()
 	if digests.SizeVT() > apiv1.MaxDigestsBytes {
 		digests.OnlineOnlyStyles, digests.Styles = nil, []*apiv1.StyleDigest{

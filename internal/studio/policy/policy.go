@@ -33,6 +33,8 @@ type Input struct {
 	WasSynchronized bool
 	// DefersRevocations ignores the uncommitted revocations of tokens, workers and models, so that no report has them.
 	DefersRevocations bool
+	// ScanKey is the key of the samples of pairs. It is empty in a home that cannot read its keyring.
+	ScanKey []byte
 	// Session increases when a session begins or ends.
 	Session uint64
 }
@@ -79,6 +81,8 @@ type Policy struct {
 	consents, cachedConsents []step
 	// lacksRecords is set if the home lacks a record of the commit point, even if the owner has confirmed every style since.
 	lacksRecords bool
+	// outdatedStepCount is the number of steps that precede the last such record.
+	outdatedStepCount int
 	// skippedScans is the result of indexSkippedScans.
 	skippedScans map[uint64][]byte
 	// staleness is nil in a current home.
@@ -94,7 +98,7 @@ type fold struct {
 	revocations [accessKindCount]uint64
 }
 
-// step is a record that changes the membership or the consent, with the consent that results.
+// step is a record that changes the membership or the consent, or confirms a style, with the consent that results.
 type step struct {
 	record  *policypb.Record
 	sharing *apiv1.Sharing
@@ -123,7 +127,7 @@ func Derive(input Input, previous *Policy) *Policy {
 	for _, id := range p.orderedIDs {
 		isCommitted[id] = true
 		if record := input.Records[id]; p.LacksRecord(id) {
-			p.lacksRecords = true
+			p.lacksRecords, p.outdatedStepCount = true, len(p.final.steps)
 			p.markStale(id)
 		} else if record != nil && record.GetKind() != policypb.Kind_KIND_BASELINE {
 			p.applyRecord(record, true)
@@ -188,7 +192,7 @@ func (p *Policy) applyRecord(record *policypb.Record, isCommitted bool) {
 	if record.GetMembership().GetHoldsAdditions() {
 		p.holdRecordID = record.GetId()
 	}
-	if len(record.GetSharing()) > 0 || record.GetMembership() != nil {
+	if len(record.GetSharing()) > 0 || record.GetMembership() != nil || record.GetConfirmation() != nil {
 		p.final.steps = append(p.final.steps, step{record, p.Sharing})
 	}
 	for _, decision := range record.GetMixes() {

@@ -61,6 +61,10 @@ func (f keyringFile) listSecrets() [][]byte {
 	return append(secrets, f.Secrets[firstCount:]...)
 }
 
+func (f keyringFile) deriveSeedSecret() []byte {
+	return deriveBytes(f.Secrets[0], []byte("head seeds"))
+}
+
 // keyringState is a keyringFile with what follows from it. It is immutable.
 type keyringState struct {
 	file keyringFile
@@ -143,7 +147,7 @@ func OpenKeyring(home string) (*Keyring, error) {
 	if err != nil {
 		return nil, err
 	}
-	keyring := &Keyring{home: home, seedSecret: deriveBytes(file.Secrets[0], []byte("head seeds"))}
+	keyring := &Keyring{home: home, seedSecret: file.deriveSeedSecret()}
 	state, err := buildKeyringState(file)
 	keyring.state.Store(state)
 	return keyring, err
@@ -158,6 +162,15 @@ func deriveBytes(secret, label []byte) []byte {
 // DeriveScanKey returns the key with which the studio's homes hash their pairs for each other.
 func (k *Keyring) DeriveScanKey() []byte {
 	return deriveBytes(k.seedSecret, []byte("sketchmix scan conditions 1"))
+}
+
+// ReadScanKey is DeriveScanKey for a home without an agent. It writes nothing, and returns nil if the home has no readable keyring.
+func ReadScanKey(home string) []byte {
+	file, err := readKeyringFile(home)
+	if err != nil || len(file.Secrets) == 0 {
+		return nil
+	}
+	return (&Keyring{seedSecret: file.deriveSeedSecret()}).DeriveScanKey()
 }
 
 // GetPublicKey returns the current key.

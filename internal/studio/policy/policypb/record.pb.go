@@ -181,7 +181,7 @@ type Record struct {
 	SkippedIds []uint64 `protobuf:"fixed64,53,rep,packed,name=skipped_ids,json=skippedIds,proto3" json:"skipped_ids,omitempty"`
 	// The result of Policy.BuildScanConditions.
 	ScanConditions []byte `protobuf:"bytes,54,opt,name=scan_conditions,json=scanConditions,proto3" json:"scan_conditions,omitempty"`
-	// A lower bound of the StyleProfile.generation of each style in sharing.
+	// A lower bound of the StyleProfile.generation of each style in sharing or confirmation.
 	MinGeneration uint32 `protobuf:"varint,60,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,0 +1,78 @@
+package policy
+
+// This file lets a home that lacks records tell whether its style is the one that the coordinator shares under that name. A style's digest
+// changes with every pair, so the commit point's digests also have a reference with keyed hashes of a few pairs of each shared named style.
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const (
+	// sampleReferencePrefix precedes the style's name.
+	sampleReferencePrefix = "#sample-"
+	// maxSamplePairCount lets a home that knows half of a style's pairs miss all of them with a probability of 2^-8.
+	maxSamplePairCount = 8
+)
+
+// sampleMatch is the result of comparing a home's style with the commit point's sample.
+type sampleMatch int
+
+const (
+	// sampleUnavailable means that the commit point has no sample under Input.ScanKey.
+	sampleUnavailable sampleMatch = iota
+	sampleOverlapping
+	sampleDisjoint
+)
+
+// encodeSample returns the hash of keyCheckItem, and then those of items.
+func encodeSample(key []byte, items []string) (encoded []byte) {
+	mac := hmac.New(sha256.New, key)
+	for _, item := range slices.Concat([]string{keyCheckItem}, items) {
+		encoded = binary.BigEndian.AppendUint64(encoded, hashItem(mac, item))
+	}
+	return encoded
+}
+
+func (p *Policy) findStoredSample(style string) []byte {
+	return findStyleDigest(p.Point.GetLog().GetDigests().GetStyles(), sampleReferencePrefix+style)
+}
+
+// listSampleReferences returns the samples of the named styles that sharing shares. It keeps the stored one of a style whose pairs the home
+// cannot verify.
+func (p *Policy) listSampleReferences(sharing *apiv1.Sharing) (references []*apiv1.StyleDigest) {
+	for _, style := range ListStyleNames(sharing)[1:] {
+		sample := p.findStoredSample(style)
+		if len(p.ScanKey) > 0 && !IsPrivate(p.Sharing, style) && p.hasVerifiedPairs(style) {
+			if items := p.Membership.ListItemsInUse(style); len(items) > 0 {
+				sample = encodeSample(p.ScanKey, items[:min(len(items), maxSamplePairCount)])
+			}
+		}
+		if len(sample) > 0 && !IsPrivate(sharing, style) {
+			references = append(references, &apiv1.StyleDigest{Style: sampleReferencePrefix + style, Pairs: sample})
+		}
+	}
+	return references
+}
+
+// compareSample counts every pair that the home's present style of that name has or had.
+func (p *Policy) compareSample(style string) sampleMatch {
+	hashes, hasSameKey := bytes.CutPrefix(p.findStoredSample(style), encodeSample(p.ScanKey, nil))
+	if !hasSameKey || len(hashes)%conditionBytes != 0 {
+		return sampleUnavailable
+	}
+	isSampled := map[uint64]bool{}
+	for encoded := range slices.Chunk(hashes, conditionBytes) {
+		isSampled[binary.BigEndian.Uint64(encoded)] = true
+	}
+	mac := hmac.New(sha256.New, p.ScanKey)
+	if slices.ContainsFunc(p.Membership.ListKnownItems(style), func(item string) bool { return isSampled[hashItem(mac, item)] }) {
+		return sampleOverlapping
+	}
+	return sampleDisjoint
+}
