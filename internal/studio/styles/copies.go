@@ -148,13 +148,13 @@ func (s *scanner) hasLatestPairs(found *directoryScan) bool {
 
 // runComparisonLoop returns once the directory counts. It runs beside the scans, because a first reading of a large one is slow.
 func (s *scanner) runComparisonLoop(ctx context.Context) {
-	for isReported := false; !s.isEvidence.Load(); {
+	for !s.isEvidence.Load() {
 		startTime := time.Now()
 		if last, hasEqualled := s.compareDirectory(ctx, s.config.Decisions.GetPolicy().Membership, s.publishPresence); hasEqualled && s.acceptDirectory(last) == nil {
 			return
 		}
-		if !isReported && ctx.Err() == nil {
-			isReported = true
+		if ctx.Err() == nil && !s.hasFailedComparison.Swap(true) {
+			s.requestScan()
 			s.config.ReportEvent("data_copy_differs", "This home's copy of the pairs is missing or differs from the other home's, so "+copyAdvice+".")
 		}
 		if clock.Sleep(ctx, min(maxComparisonInterval, s.config.computeScanInterval(time.Since(startTime)))) != nil {
@@ -256,9 +256,9 @@ func (d *directoryScan) omitPairs(outdated map[string]map[uint64]bool) []pairfil
 }
 
 // buildRecordedSnapshot returns the styles with the pairs of their latest revisions.
-func (v *view) buildRecordedSnapshot(directory string) *Snapshot {
+func (v *view) buildRecordedSnapshot(directory string, awaitsComparison bool) *Snapshot {
 	snapshot := &Snapshot{
-		Styles: map[string]StyleSnapshot{}, assignments: map[string]assignment{},
+		Styles: map[string]StyleSnapshot{}, assignments: map[string]assignment{}, awaitsComparison: awaitsComparison,
 		Problems: []pairfiles.Problem{{Path: directory, Reason: errUnverifiedCopy.Error()}},
 	}
 	state := v.config.Decisions.GetPolicy().Membership
@@ -283,6 +283,14 @@ func (v *view) buildRecordedSnapshot(directory string) *Snapshot {
 		snapshot.assignments[name] = assignment{selection: selection{sparePairCount: max(0, len(state.ListContentIDsInUse(name))-len(pathsByID))}}
 	}
 	return snapshot
+}
+
+// awaitsComparison reports whether it is still unknown if the home's directory counts.
+func (v *view) awaitsComparison() bool { return v.snapshot != nil && v.snapshot.awaitsComparison }
+
+// awaitsFiles reports whether the style's revision has no files to train from, and may get them without the owner.
+func (v *view) awaitsFiles(target *style) bool {
+	return target.revision.getRecordedStyle() != nil && (v.awaitsComparison() || v.awaitsImport(target.name))
 }
 
 // recordedStyle implements StyleSnapshot without any file.

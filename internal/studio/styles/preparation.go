@@ -123,7 +123,7 @@ func (p *preparer) reconcilePreparation(next *view, target *style, prepared *pre
 		p.startStoreRead(prepared)
 	case prepared.base == nil && storedValidity == sourcesValid:
 		p.startRun(target, prepared, prepared.storedSources, p.loadBase)
-	case !target.isImported():
+	case !target.isImported() || next.awaitsFiles(target):
 	case prepared.base == nil:
 		if parent, mustWait := next.selectParent(prepared.baseKey); !mustWait && !next.yieldsToFingerprints(prepared.baseKey) {
 			p.startTraining(target, prepared, nil, parent)

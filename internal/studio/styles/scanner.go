@@ -28,8 +28,8 @@ type scanner struct {
 	*state
 	// directory is empty unless Config.Data is a DirectorySource.
 	directory string
-	// isEvidence is set once directory counts (copies.go).
-	isEvidence atomic.Bool
+	// isEvidence is set once directory counts, and hasFailedComparison once a comparison has not made it count (copies.go).
+	isEvidence, hasFailedComparison atomic.Bool
 	// decisionMutex orders the scans and the commands that write to the decision log. A scan releases it after each maxHashDuration.
 	decisionMutex fifoMutex
 	// trackingMutex orders the readings of directory, and guards the fields below. It is taken after decisionMutex.
@@ -147,7 +147,7 @@ func (s *scanner) scanStyles(ctx context.Context) (*Snapshot, error) {
 	if s.directory == "" {
 		return s.config.Data.ScanStyles(ctx)
 	} else if !s.isEvidence.Load() {
-		return s.getView().buildRecordedSnapshot(s.directory), nil
+		return s.getView().buildRecordedSnapshot(s.directory, !s.hasFailedComparison.Load()), nil
 	}
 	for {
 		s.decisionMutex.Lock()

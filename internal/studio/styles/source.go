@@ -32,6 +32,8 @@ type Snapshot struct {
 	membership *membership.State
 	// isPartial is that of directoryScan. No view has such a snapshot.
 	isPartial bool
+	// awaitsComparison marks the styles of the records, before the first comparison of the directory has ended (copies.go).
+	awaitsComparison bool
 }
 
 // summarizeStyles returns each style's fingerprint and the number of all pairs. s may be nil.

@@ -14,7 +14,10 @@ const maxRunCount = 2
 
 // waitForImport returns once the style's revision has every pair that its directory has now, or the import has failed.
 func (p *preparer) waitForImport(ctx context.Context, styleName string) error {
-	if err := p.waitForScan(ctx, p.requireScan()); err != nil {
+	scanNumber := p.requireScan()
+	if _, err := p.waitUntil(ctx, func(current *view) bool {
+		return current.finishedScanCount >= scanNumber && !current.awaitsComparison()
+	}); err != nil {
 		return err
 	}
 	latest, runCount := p.getView().findStyle(styleName).revision, 0
@@ -66,7 +69,7 @@ func (p *preparer) WaitForUpdate(ctx context.Context, modelName, styleName strin
 // ExplainUpdate returns the progress for which WaitForUpdate waits, or the zero value.
 func (p *preparer) ExplainUpdate(modelName, styleName string) Progress {
 	current := p.getView()
-	if target := current.findStyle(styleName); target.isImportPending() {
+	if target := current.findStyle(styleName); target.isImportPending() || current.awaitsComparison() {
 		return cmp.Or(target.importing.getProgress(), Progress{Stage: StageImport})
 	}
 	if prepared := current.findUpdate(modelName, styleName); prepared != nil {
