@@ -5,11 +5,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
+	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
 
 // waitForFileClockTick returns once the kernel's file times, which advance in steps of some milliseconds, have changed.
@@ -70,6 +74,31 @@ func TestOnlyCopiesAndRestoresChangeTheDirectoryID(t *testing.T) {
 			require.Equal(t, nextID, startHome().directoryID, "the ID outlasts a crash")
 		}
 	}
+}
+
+func TestCommandAfterAChangeOfAttributesKeepsTheIDOfARunningHome(t *testing.T) {
+	t.Parallel()
+	config := Config{Home: t.TempDir(), Credentials: pkitest.NewAuthority(t).IssueStudio("studio-a")}
+	synctest.Test(t, func(t *testing.T) {
+		inspectDirectoryID := func() uint64 {
+			inspected, err := Inspect(config)
+			require.NoError(t, err)
+			defer inspected.Close()
+			return inspected.directoryID
+		}
+		running, err := Open(config)
+		require.NoError(t, err)
+		closeHome := sync.OnceFunc(running.Close)
+		defer closeHome()
+		waitForFileClockTick(t)
+		require.NoError(t, errors.Join(os.Chmod(getDirectoryIDPath(config.Home), 0o600), os.Chmod(getStampPath(config.Home), 0o600)))
+		require.Equal(t, running.directoryID, inspectDirectoryID())
+		closeHome()
+		require.Equal(t, running.directoryID, inspectDirectoryID())
+
+		require.NoError(t, os.Chtimes(getStampPath(config.Home), time.Unix(1, 0), time.Unix(1, 0)))
+		require.NotEqual(t, running.directoryID, inspectDirectoryID(), "a restore of the stopped home")
+	})
 }
 
 func TestKnownBugChangedAttributesAfterACrashMakeACopy(t *testing.T) {

@@ -125,7 +125,7 @@ func Open(config Config) (*Home, error) {
 	if isLocked, err := lock.TryLock(); !isLocked {
 		return nil, fmt.Errorf("lock %s: %w", config.Home, cmp.Or(err, errors.New("another agent is running with the same --home")))
 	}
-	home, err := Inspect(config)
+	home, err := readHome(config)
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -135,6 +135,11 @@ func Open(config Config) (*Home, error) {
 
 // Inspect reads the home's part of the lease, for Summarize and Promote. It connects only to replace a damaged file.
 func Inspect(config Config) (*Home, error) {
+	waitForStampUpdate(config.Home)
+	return readHome(config)
+}
+
+func readHome(config Config) (*Home, error) {
 	directoryID, err := identifyDirectory(config.Home)
 	if err != nil {
 		return nil, err

@@ -20,7 +20,9 @@ import (
 const (
 	// stampInterval bounds the age at which a restored copy passes for its original.
 	stampInterval = time.Second
-	maxStampBytes = 4096
+	// stampUpdateTimeout bounds a command's wait for the home's process, which may not run.
+	stampUpdateTimeout = 3 * stampInterval
+	maxStampBytes      = 4096
 )
 
 func getStampPath(home string) string {
@@ -36,6 +38,14 @@ func isStampRestored(home string) bool {
 	return hasForeignModificationTime(getStampPath(home))
 }
 
+// waitForStampUpdate lets a running process record a change of attributes, which a command would otherwise take for a restore.
+func waitForStampUpdate(home string) {
+	deadline := time.Now().Add(stampUpdateTimeout)
+	for hasForeignModificationTime(getStampPath(home)) && readStopMarker(home) == 0 && time.Now().Before(deadline) {
+		time.Sleep(stampInterval / 20)
+	}
+}
+
 // updateStamp changes the stamp's size, which allocates no disk space. It leaves no stamp on a file system that sets the two times apart.
 func updateStamp(home string) error {
 	file, err := os.OpenFile(getStampPath(home), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -48,15 +58,15 @@ func updateStamp(home string) error {
 	return err
 }
 
-// startStampUpdates updates the stamp once, and then regularly while the studio has a standby. The role's own writes report a
-// failing disk.
+// startStampUpdates updates the stamp once, after each change of its attributes, and regularly while the studio has a standby. The role's
+// own writes report a failing disk.
 func (h *Home) startStampUpdates() (stop func()) {
 	keeper := newIDKeeper(h.config.Home, h.directoryID)
 	ctx, cancel := context.WithCancel(context.Background())
 	var loop sync.WaitGroup
 	loop.Go(func() {
 		for clock.Sleep(ctx, stampInterval) == nil {
-			if h.HasStandby() {
+			if h.HasStandby() || hasForeignModificationTime(getStampPath(h.config.Home)) {
 				keeper.updateStamp()
 			}
 		}
