@@ -10,5 +10,9 @@ Found by an independent tester (a model), in an unreleased change.
 - **Later still.** A pair that it had not hashed by then, or that was also edited, stayed shared while the agent's copy had it at its old path. If a studio with a standby has both an unmatched
   file in the style and a vanished pair that is not found, the command now makes that pair's style private, and fails with the reason. Assigning all vanished pairs to the new style was
   rejected: a lagging copy lacks unrelated pairs, which the client would get once that style is shared.
+- **Reused paths.** A third tester (a model) put other pairs at the moved pairs' paths. The command succeeded, and a partner's next mix used the moved pairs from the agent's copy, because only a missing
+  path counted as a vanished pair. With a standby, a pair has now also vanished if its files' digests, from the home's cache or from the same 5 s, are not the logged ones.
+  The pairs that have taken such a path are held back until `studio style release`. Files that have no cached digest, as after a `chmod`, and are not read in time, count as vanished.
 - **Cost.** Partners cannot use the other styles until the agent runs again. An unrelated deletion beside new files also ends a style's sharing, until the owner repeats it.
-- **Tests.** `TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs`, `TestDefiningAStyleBesideAStandbyEndsTheSharingOfAnUnrecognizedMove`.
+- **Tests.** `TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs`, `TestDefiningAStyleBesideAStandbyEndsTheSharingOfAnUnrecognizedMove`,
+  `TestDefiningAStyleBesideAStandbyFindsMovedPairsWhosePathsAreReused`.

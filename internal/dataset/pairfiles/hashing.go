@@ -154,9 +154,12 @@ func (l *Listing) ListHashedPairs(fingerprints *Fingerprints) map[string]map[uin
 	return idsByStyle
 }
 
-// HashStyle returns the set of the entry IDs of a style's pairs, without those that isSkipped selects or that are unread once isExpired is true.
-func (l *Listing) HashStyle(ctx context.Context, name string, isSkipped func(photoPath string) bool, isExpired func() bool) (map[uint64]bool, error) {
-	unhashed, pairs := UnhashedPairs{fingerprints: DecodeFingerprints(nil)}, []unhashedPair{}
+// HashStyle returns the set of the entry IDs of a style's pairs. Of those that fingerprints lacks, it omits the ones that isSkipped selects or
+// that are unread once isExpired is true.
+func (l *Listing) HashStyle(
+	ctx context.Context, name string, fingerprints *Fingerprints, isSkipped func(photoPath string) bool, isExpired func() bool,
+) (map[uint64]bool, error) {
+	unhashed, pairs := UnhashedPairs{fingerprints: fingerprints}, []unhashedPair{}
 	if style := l.FindStyle(name); style != nil {
 		for _, files := range style.pairs {
 			if !isSkipped(files[photoSide].path) {

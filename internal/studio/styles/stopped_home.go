@@ -75,7 +75,7 @@ func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths
 			delete(definitions, originName)
 		}
 	}
-	photoPaths, possibleOrigins := listMovedPhotos(ctx, listing, name, current.Membership)
+	photoPaths, possibleOrigins := h.listMovedPhotos(ctx, listing, name, current.Membership)
 	if h.HasStandby { // Otherwise the next scan is of this directory.
 		uncheckedStyles = slices.DeleteFunc(possibleOrigins, func(origin string) bool { return policy.IsPrivate(current.GetStudioSharing(), origin) })
 	}
@@ -94,19 +94,38 @@ func (h StoppedHome) DefineStyle(ctx context.Context, author, name string, paths
 // listMovedPhotos returns the logged paths of the pairs that have been moved into the style since the last scan. The other home's copy
 // may still have them there. If the style also has a new file that is no such pair, or is not hashed in time, possibleOrigins has the
 // sorted names of the styles whose vanished pairs it has not found.
-func listMovedPhotos(ctx context.Context, listing *pairfiles.Listing, name string, state *membership.State) (loggedPaths, possibleOrigins []string) {
-	isPresent, isLogged, vanishedPaths := map[string]bool{}, map[string]bool{}, map[uint64][]string{}
+func (h StoppedHome) listMovedPhotos(
+	ctx context.Context, listing *pairfiles.Listing, name string, state *membership.State,
+) (loggedPaths, possibleOrigins []string) {
+	stylesByPath, isLogged, locations := map[string]string{}, map[string]bool{}, state.ListLocations()
 	for _, style := range listing.Styles {
 		for _, photoPath := range listing.ListPhotoPaths(style.Name) {
-			isPresent[formatPath(photoPath)] = true
+			stylesByPath[formatPath(photoPath)] = style.Name
 		}
 	}
-	locations := state.ListLocations()
 	for _, style := range locations {
+		for _, photoPaths := range style.PathsInUse {
+			for _, photoPath := range photoPaths {
+				isLogged[photoPath] = true
+			}
+		}
+	}
+	isLoggedPath := func(photoPath string) bool { return isLogged[formatPath(photoPath)] }
+	unmatchedCount := len(slices.DeleteFunc(listing.ListPhotoPaths(name), isLoggedPath))
+	if unmatchedCount == 0 {
+		return nil, nil
+	}
+	fingerprints, deadline := readFingerprints(h.Path), time.Now().Add(maxStoppedHashDuration)
+	isExpired := func() bool { return time.Now().After(deadline) }
+	isUnchecked := func(photoPath string) bool { return !h.HasStandby || !isLoggedPath(photoPath) }
+	vanishedPaths, origins := map[uint64][]string{}, map[uint64][]string{}
+	for origin, style := range locations {
+		// Another pair may have taken a path. The hashing fails only when ctx ends, which must not lose the restriction.
+		presentIDs, _ := listing.HashStyle(ctx, origin, fingerprints, isUnchecked, isExpired)
 		for id, photoPaths := range style.PathsInUse {
 			for _, photoPath := range photoPaths {
-				if isLogged[photoPath] = true; !isPresent[photoPath] {
-					vanishedPaths[id] = append(vanishedPaths[id], photoPath)
+				if listedStyle, isListed := stylesByPath[photoPath]; !isListed || (listedStyle == origin && h.HasStandby && !presentIDs[id]) {
+					vanishedPaths[id], origins[id] = append(vanishedPaths[id], photoPath), append(origins[id], origin)
 				}
 			}
 		}
@@ -114,30 +133,16 @@ func listMovedPhotos(ctx context.Context, listing *pairfiles.Listing, name strin
 	if len(vanishedPaths) == 0 {
 		return nil, nil
 	}
-	startTime := time.Now()
-	isLoggedPath := func(photoPath string) bool { return isLogged[formatPath(photoPath)] }
-	hashedIDs, _ := listing.HashStyle(ctx, name, isLoggedPath,
-		func() bool { return time.Since(startTime) > maxStoppedHashDuration }) // It fails only when ctx ends, which must not lose the restriction.
-	for id := range hashedIDs {
-		loggedPaths = append(loggedPaths, vanishedPaths[id]...)
-	}
-	unmatchedCount := len(slices.DeleteFunc(listing.ListPhotoPaths(name), isLoggedPath))
-	for id := range vanishedPaths {
+	hashedIDs, _ := listing.HashStyle(ctx, name, pairfiles.DecodeFingerprints(nil), isLoggedPath, isExpired)
+	for id, photoPaths := range vanishedPaths {
 		if hashedIDs[id] {
-			unmatchedCount--
+			loggedPaths, unmatchedCount = append(loggedPaths, photoPaths...), unmatchedCount-1
+		} else {
+			possibleOrigins = append(possibleOrigins, origins[id]...)
 		}
 	}
 	if unmatchedCount == 0 {
 		return loggedPaths, nil
 	}
-	for origin, style := range locations {
-		for id, photoPaths := range style.PathsInUse {
-			if !hashedIDs[id] && slices.ContainsFunc(photoPaths, func(photoPath string) bool { return !isPresent[photoPath] }) {
-				possibleOrigins = append(possibleOrigins, origin)
-				break
-			}
-		}
-	}
-	slices.Sort(possibleOrigins)
-	return loggedPaths, possibleOrigins
+	return loggedPaths, slices.Compact(slices.Sorted(slices.Values(possibleOrigins)))
 }
