@@ -215,6 +215,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.group.StartLoop(a.runLedgerLoop)
 	a.group.StartGoroutine(func() { enrollment.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
 	a.group.StartLoop(a.decisions.RunSynchronizationLoop)
+	a.group.StartGoroutine(func() { a.decisions.RunPollLoop(a.group.GetContext(), a.hasAbsentStandby) })
 	a.group.StartLoop(a.catalog.Run)
 	a.group.StartGoroutine(func() { a.witness.Run(a.group.GetContext()) })
 	a.group.StartLoop(a.compute.Run)
@@ -227,6 +228,11 @@ func (a *Agent) Run(ctx context.Context) error {
 		err = nil
 	}
 	return errors.Join(err, a.closeComponents())
+}
+
+func (a *Agent) hasAbsentStandby() bool {
+	status := a.config.Standby.GetStatus()
+	return status != nil && !status.GetIsSynchronized()
 }
 
 func (a *Agent) closeComponents() error {

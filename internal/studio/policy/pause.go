@@ -29,9 +29,14 @@ func (p *Policy) BuildPause() *policypb.Record {
 	return &policypb.Record{IsPause: true, Summary: "paused the studio, which ends its deposits", WithdrawnStyles: ListStyleNames(p.Sharing)}
 }
 
-// BuildResume returns the record that ends the present pauses. It is committed as a restriction is.
+// BuildResume returns the record that ends the present pauses. It is committed as a restriction is. It also names the records for
+// which an adopted pause stands, so that the original does not apply when it arrives.
 func (p *Policy) BuildResume() *policypb.Record {
-	return &policypb.Record{EndedPauseIds: slices.Clone(p.pauses.startedIDs), Summary: "resumed the studio"}
+	endedIDs := slices.Clone(p.pauses.startedIDs)
+	for _, id := range p.pauses.startedIDs {
+		endedIDs = append(endedIDs, p.Records[id].GetAwaitedIds()...)
+	}
+	return &policypb.Record{EndedPauseIds: endedIDs, Summary: "resumed the studio"}
 }
 
 // findMissedPause returns a pause if the commit point has one that a stale home lacks. A resume that the coordinator has yet to confirm
