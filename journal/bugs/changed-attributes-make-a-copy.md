@@ -15,3 +15,7 @@ Found by an independent tester (a model).
 
 - **Left.** Attributes that change between a crash and the next start still make a copy. So do those on macOS, where programs can set a birth time, and on file systems without one (changed-attributes).
 - **Test.** `TestOnlyCopiesAndRestoresChangeTheDirectoryID`.
+
+A later review ran `mv`, `chown -R`, `cp -al`, `cp -a`, `cp -r`, `tar` and five forms of `rsync` on real homes, after clean stops and crashes. Every restore counted as a copy, and every merge afterwards was complete.
+It found no simpler rule. After a crash, `rsync -a --inplace --delete` from a backup of the same run leaves the inodes and birth times, sets earlier modification times that nothing in the home contradicts, and updates the change times,
+so the home's files cannot tell it from `chmod -R`. Only a sequence at the coordinator could, which the agent would have to raise for its writes.
