@@ -2,6 +2,7 @@ package gan
 
 import (
 	"math"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/network"
 	"github.com/sketchmix/sketchmix/internal/model/nn"
@@ -107,6 +108,29 @@ func (c *Config) planShortTraining(spectrum *network.Spectrum) decoderPlan {
 		plan.spectrumWeight *= float32(grainContrast * grainContrast / (contrast * contrast))
 	}
 	return plan
+}
+
+// selectTrainedSpectrum returns the spectrum by which a color model's training is planned. It omits faint random strokes that are only
+// the trembling edges of bold lines, for which noise gains nothing. See journal/bugs/marker-trained-as-grain.md.
+func (c *Config) selectTrainedSpectrum(d fittedDeposit) *network.Spectrum {
+	// Both energies are per unit of ink. Markers have 0.55 or more for the tone and 1.4 for the edges. A pencil has up to 0.3 for
+	// the tone, and a dark grainy fill 0.5 for the edges.
+	const maxContrast, minToneEnergy, minEdgeEnergy = 0.08, 0.45, 1
+	if d.Spectrum.ComputeContrast() >= maxContrast || d.Spectrum.IsPeriodic() {
+		return d.Spectrum
+	}
+	var inkSum, toneSum, edgeSum float32
+	for embedding := range slices.Chunk(d.embeddings.Values, network.EmbeddingSize) {
+		ink := max(embedding[0], 0) / toneGain
+		inkSum, toneSum = inkSum+ink, toneSum+ink*ink
+		for _, response := range embedding[network.ToneChannelCount:][:network.WideChannelCount] {
+			edgeSum += response * response
+		}
+	}
+	if toneSum > minToneEnergy*inkSum && edgeSum > minEdgeEnergy*inkSum {
+		return network.NewSpectrum(c.PlaneSize)
+	}
+	return d.Spectrum
 }
 
 // decoderTraining trains a generator against a deposit. The generator keeps the deposit's encoder, so one pass per batch serves both

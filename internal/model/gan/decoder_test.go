@@ -8,22 +8,39 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/model/nn"
 )
 
 func TestOnlyAStyleWithRandomStrokesGetsNoise(t *testing.T) {
 	t.Parallel()
 	config, _ := GetConfig("sketch128-v3")
 	config.GeneratorStepCount, config.CropSize = 5, 16
-	// These are the contrasts of the styles "fineliner", "pencil" and "charcoal": 0.057, 0.07 and 0.12.
-	for logVariance, hasNoise := range map[float32]bool{0.49: false, 0.9: true, 1.97: true} {
+	drawDarkFill := func(int, int) float32 { return 0.7 }
+	drawThinLines := func(x, _ int) float32 { return 0.7 * plane.ConvertBool(x%16 < 2) }
+	drawBoldLines := func(x, _ int) float32 { return plane.ConvertBool(x%16 < 5) }
+	// The log variances give contrasts of 0.057, 0.07 and 0.12.
+	for name, test := range map[string]struct {
+		logVariance float32
+		style       patternDrawer
+		hasNoise    bool
+	}{
+		"fineliner":   {0.49, drawThinLines, false},
+		"pencil":      {0.9, drawThinLines, true},
+		"grainy fill": {0.9, drawDarkFill, true},
+		"marker":      {0.9, drawBoldLines, false},
+		"charcoal":    {1.97, drawBoldLines, true},
+	} {
 		w := config.acquireWorkspace(1, 0)
 		deposit := w.initializeDeposit()
 		for index := range deposit.Spectrum.LogVariances.Values {
-			deposit.Spectrum.LogVariances.Values[index] = logVariance
+			deposit.Spectrum.LogVariances.Values[index] = test.logVariance
 		}
-		generator, err := w.trainPartnerGenerator(t.Context(), fittedDeposit{Deposit: deposit}, config.newSampleSet(minPairCount, 24))
+		w.tape.ResetForInference()
+		sketch := w.tape.WrapValues(nn.NewShape(1, w.PlaneSize, w.PlaneSize, 1), test.style.drawPlane(w.PlaneSize, 0).Values)
+		fitted := fittedDeposit{Deposit: deposit, embeddings: w.filters.EmbedSketches(w.tape, sketch)}
+		generator, err := w.trainPartnerGenerator(t.Context(), fitted, config.newSampleSet(minPairCount, 24))
 		require.NoError(t, err)
-		require.Equal(t, hasNoise, slices.Max(generator.Planes.Values) > 0, "log variance %g", logVariance)
+		require.Equal(t, test.hasNoise, slices.Max(generator.Planes.Values) > 0, name)
 		require.NotZero(t, slices.Max(generator.ListParameters()[0].Values), "the training has not diverged")
 		w.releaseTape()
 	}

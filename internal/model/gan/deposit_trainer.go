@@ -147,7 +147,7 @@ func (w *workspace) fitHead(deposit, averaged *network.Deposit, samples *sampleS
 func (w *workspace) trainPartnerGenerator(ctx context.Context, d fittedDeposit, samples *sampleSet) (*network.Generator, error) {
 	plan := w.planFullTraining(0.8) // At twice this factor, a generator begins to exploit the critic's errors.
 	if w.isColor() {
-		plan = w.planShortTraining(d.Spectrum)
+		plan = w.planShortTraining(w.selectTrainedSpectrum(d))
 	}
 	d.Critic.ListParameters().SetTrainable(false)
 	storage := nn.AcquireTape()
