@@ -167,7 +167,11 @@ func CompareProfiles(ctx context.Context, generated, reals []Profile) (Differenc
 		if index == 0 {
 			searched[index] = compareMarks(generated, reals)
 		} else {
-			searched[index] = templateScales[index-1].shrinkToSize(reals[0].layered.size).compareTemplates(generated, reals, outlineDepth)
+			scale := templateScales[index-1].shrinkToSize(reals[0].layered.size)
+			if hasRegularPattern(generated) && hasRegularPattern(reals) {
+				scale = scale.blurFinePatterns()
+			}
+			searched[index] = scale.compareTemplates(generated, reals, outlineDepth)
 		}
 		return training.Yield(ctx)
 	})

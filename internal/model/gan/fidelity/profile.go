@@ -35,6 +35,8 @@ type Profile struct {
 	layered layeredSketch
 	// box holds the garment's cells.
 	box image.Rectangle
+	// regularity is the result of measureRegularity.
+	regularity float64
 }
 
 // describeMark describes a lost mark by the part of the garment that is nearest to a cell of the grid.
@@ -112,7 +114,8 @@ func ComputeProfile(sketch, mask plane.Plane) (profile Profile) {
 	}
 	// A sketch that follows its photo is straighter and more regular than a freehand one, so the remaining features have no excess.
 	profile.addTables(interior, 3, tolerance{0.005, 0.3, 0}, measureBoldInk(half, halfInterior))
-	profile.addValue(interior, tolerance{0.03, 0.27, 0}, "regular pattern", measureRegularity(half, halfInterior))
+	profile.regularity = measureRegularity(half, halfInterior)
+	profile.addValue(interior, tolerance{0.03, 0.27, 0}, "regular pattern", profile.regularity)
 	lines := computeSlopes(half)
 	energy, longLines := lines.computeEnergy(), lines.listLongLines()
 	profile.addShares(interior, energy, tolerance{0.015, 0.42, 0}, longLines[:2]...)

@@ -55,6 +55,25 @@ func (s templateScale) shrinkToSize(size int) templateScale {
 	return s
 }
 
+// blurFinePatterns returns s for sketches with a regular pattern. At size 128, the shape of a cross-hatch depends on its offset from
+// the pixels, and a generator draws only a few offsets. See journal/bugs/cross-hatch-marked-poor.md.
+func (s templateScale) blurFinePatterns() templateScale {
+	const maxAliasedSize, patternSigma = 128, 0.9
+	if s.size <= maxAliasedSize {
+		s.sigma = patternSigma
+	}
+	return s
+}
+
+func hasRegularPattern(profiles []Profile) bool {
+	const minRegularity = 0.12 // Seams, fills and grain have up to 0.06, a chevron or small crosses 0.1, and hatches 0.13 or more.
+	var sum float64
+	for _, profile := range profiles {
+		sum += profile.regularity
+	}
+	return sum >= minRegularity*float64(len(profiles))
+}
+
 func (s templateScale) listOffsets() (offsets []int) {
 	for y := -s.radius; y <= s.radius; y++ {
 		for x := -s.radius; x <= s.radius; x++ {

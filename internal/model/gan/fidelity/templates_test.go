@@ -2,10 +2,12 @@ package fidelity
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 )
 
@@ -49,4 +51,33 @@ func TestPocketWithRoundCornersIsNotLost(t *testing.T) {
 	drawings := listPocketProfiles(0, 1)
 	require.Less(t, templateScales[1].compareTemplates(listPocketProfiles(5, 1), drawings, 2).Loss, 0.4, "round corners")
 	require.True(t, templateScales[1].compareTemplates(listPocketProfiles(0, 0), drawings, 2).IsVisible(), "no pocket")
+}
+
+// profileShadedHatches draws shirts of 256 pixels with a hatch that becomes a cross-hatch at their right side. The pen moves by
+// offsetStep pixels from one shirt to the next. A positive ringInk adds a ring.
+func profileShadedHatches(period, offsetStep float64, ringInk float32) (profiles []Profile) {
+	const size = 2 * testSize
+	random := rand.New(rand.NewPCG(0, 0))
+	for index := range 16 {
+		shirt, offset := phototest.SampleShirt(random), offsetStep*float64(index)
+		mask, outline := shirt.DrawMask(size), shirt.DrawOutline(size, 2)
+		ringX, ringY := size*(shirt.CenterX-0.1*random.Float64()), size*(shirt.CenterY+0.3*(random.Float64()-0.5))
+		drawLines := func(position int) float32 {
+			return 0.8 * float32(max(0, 1-math.Abs(math.Remainder(float64(position)+offset, period))/2))
+		}
+		profiles = append(profiles, ComputeProfile(plane.Generate(size, size, func(x, y int) float32 {
+			hatch := max(drawLines(x+y), drawLines(x-y)*plane.ConvertBool(float64(x) > size*(shirt.CenterX+0.1*shirt.Width)))
+			ring := ringInk * float32(max(0, 1-math.Abs(math.Hypot(float64(x)-ringX, float64(y)-ringY)-5)/1.5))
+			return max(outline.GetPixel(x, y), mask.GetPixel(x, y)*max(hatch, ring))
+		}), mask))
+	}
+	return profiles
+}
+
+func TestHatchThatBecomesACrossHatchLosesNoMark(t *testing.T) {
+	t.Parallel()
+	generated := profileShadedHatches(8, 2, 0) // A teacher rounds the period, and moves its tile by whole blocks.
+	difference := mustCompareProfiles(t, generated, profileShadedHatches(8.4, 1.3, 0))
+	require.Less(t, difference.Loss, 0.6, difference.Description)
+	require.True(t, mustCompareProfiles(t, generated, profileShadedHatches(8.4, 1.3, 1)).IsVisible(), "lost ring")
 }
