@@ -3,6 +3,7 @@ package teacher
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,29 @@ func TestOnlyMarksOnBlankPaperGetTheWideToneLoss(t *testing.T) {
 	}
 	require.Equal(t, float32(1), measureShare(0))
 	require.Zero(t, measureShare(0.2))
+}
+
+func TestSecondDirectionAtASideIsFoundAsAWave(t *testing.T) {
+	t.Parallel()
+	const size, period, sideWidth = 256, 12, 40
+	findWaves := func(hasCrossHatch bool) []wave {
+		pairs := phototest.DrawPairs(1, 8, size, 1, false)
+		for index := range pairs.GetCount() {
+			outline := plane.DecodeBytes(pairs.GetSketch(index), size)[0]
+			_, right := findMiddleColumns(outline)
+			hull := registration.ComputeHull(outline)
+			copy(pairs.GetSketch(index), plane.EncodeBytes(plane.Generate(size, size, func(x, y int) float32 {
+				isLine := (x+y)%period < 2 || hasCrossHatch && x > right-sideWidth && (x-y+period*size)%period < 2
+				return max(outline.GetPixel(x, y), hull.GetPixel(x, y)*plane.ConvertBool(isLine))
+			})))
+		}
+		r, err := newRun(pairs, Options{HasLayout: true})
+		require.NoError(t, err)
+		return r.waves
+	}
+	const cycleCount = tilePeriod / period
+	require.Contains(t, []wave{{cycleCount, -cycleCount}, {-cycleCount, cycleCount}}, findWaves(true)[maxWaveCount-1])
+	require.False(t, slices.ContainsFunc(findWaves(false), wave{1, 1}.crossesWave), "the outline is no second direction")
 }
 
 func TestRibsAtTheHemAreFoundAsAWave(t *testing.T) {

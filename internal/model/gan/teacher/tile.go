@@ -1,6 +1,7 @@
 package teacher
 
 import (
+	"image"
 	"math"
 	"math/cmplx"
 	"math/rand/v2"
@@ -16,12 +17,16 @@ import (
 const (
 	// tilePeriod is the side of the tile in pixels.
 	tilePeriod = tileSize * unet.BlockSize
+	// maxWaveCount is the number of the tile's planes.
+	maxWaveCount = tileChannelCount / blockArea
 	// minProminence is the power of a hatch's frequency relative to the lower and higher frequencies in its direction.
 	minProminence = 1.5
 	// minDistinctProminence is above the peaks of double outlines and stipple, which have up to 4.
 	minDistinctProminence = 5
 	// minStripeProminence is above any peak of outlines. Regular stripes have about 100.
 	minStripeProminence = 10
+	// minOutlineInk is the ink from which a pixel counts for a garment's bounds.
+	minOutlineInk = 0.2
 )
 
 // wave is a periodic pattern, in cycles per tile.
@@ -34,19 +39,53 @@ func (w wave) getPhase(x, y int) int {
 
 func (w wave) countCycles() float64 { return math.Hypot(float64(w.cyclesX), float64(w.cyclesY)) }
 
+// crossesWave reports whether the lines of w and other meet at over 30 degrees.
+func (w wave) crossesWave(other wave) bool {
+	return 2*math.Abs(float64(w.cyclesX*other.cyclesY-w.cyclesY*other.cyclesX)) > w.countCycles()*other.countCycles()
+}
+
 func computePhasor(phase int) complex128 { return cmplx.Rect(1, 2*math.Pi*float64(phase)/tilePeriod) }
+
+// locateCenter returns the top left corner of the square of tilePeriod pixels at the center of sketch.
+func locateCenter(sketch plane.Plane) image.Point {
+	return image.Pt(sketch.Width-tilePeriod, sketch.Height-tilePeriod).Div(2)
+}
+
+func locateTop(sketch plane.Plane) image.Point {
+	return image.Pt(locateCenter(sketch).X, sketch.SelectAbove(minOutlineInk).FindBounds().Min.Y)
+}
+
+func locateBottom(sketch plane.Plane) image.Point {
+	return image.Pt(locateCenter(sketch).X, sketch.SelectAbove(minOutlineInk).FindBounds().Max.Y-tilePeriod)
+}
+
+// findMiddleColumns returns the first column of the middle row of sketch that has ink, and the column after the last.
+func findMiddleColumns(sketch plane.Plane) (start, end int) {
+	row := plane.Plane{Width: sketch.Width, Height: 1, Values: sketch.GetRow(sketch.Height / 2)}
+	bounds := row.SelectAbove(minOutlineInk).FindBounds()
+	return bounds.Min.X, bounds.Max.X
+}
+
+func locateLeft(sketch plane.Plane) image.Point {
+	start, _ := findMiddleColumns(sketch)
+	return image.Pt(start, locateCenter(sketch).Y)
+}
+
+func locateRight(sketch plane.Plane) image.Point {
+	_, end := findMiddleColumns(sketch)
+	return image.Pt(end-tilePeriod, locateCenter(sketch).Y)
+}
 
 // selectSpectrum returns the power spectrum of the centers of the sketches. For a -v3 teacher, it returns that of the garments' tops
 // or bottoms instead if it has a much clearer pattern, as a hatched yoke or a ribbed hem does.
 func (r *run) selectSpectrum() []float64 {
-	const minInk, minRatio = 0.2, 2
-	powers := r.measureSpectrum(func(plane.Plane) int { return (r.pairs.Size - tilePeriod) / 2 })
+	const minRatio = 2
+	powers := r.measureSpectrum(locateCenter)
 	if !r.options.HasLayout {
 		return powers
 	}
 	for _, other := range [][]float64{
-		r.measureSpectrum(func(sketch plane.Plane) int { return sketch.SelectAbove(minInk).FindBounds().Min.Y }),
-		r.measureSpectrum(func(sketch plane.Plane) int { return sketch.SelectAbove(minInk).FindBounds().Max.Y - tilePeriod }),
+		r.measureSpectrum(locateTop), r.measureSpectrum(locateBottom),
 	} {
 		if slices.Max(computeProminences(other)) > max(minDistinctProminence, minRatio*slices.Max(computeProminences(powers))) {
 			powers = other
@@ -71,10 +110,8 @@ func (r *run) findWaves() (waves []wave, isDistinct bool) {
 			prominences[index] += powers[index]
 		}
 	}
-	for len(waves) < tileChannelCount/blockArea && slices.Max(prominences) >= minProminence {
-		const half = tilePeriod / 2
-		peak := slices.Index(prominences, slices.Max(prominences))
-		found := wave{(peak+half)%tilePeriod - half, (peak/tilePeriod+half)%tilePeriod - half}
+	for len(waves) < maxWaveCount && slices.Max(prominences) >= minProminence {
+		found := getWave(slices.Index(prominences, slices.Max(prominences)))
 		for neighbor := range 9 {
 			x, y := found.cyclesX+neighbor%3-1, found.cyclesY+neighbor/3-1
 			prominences[getFrequencyIndex(x, y)], prominences[getFrequencyIndex(-x, -y)] = 0, 0
@@ -83,8 +120,29 @@ func (r *run) findWaves() (waves []wave, isDistinct bool) {
 	}
 	if r.options.HasLayout {
 		alignHarmonics(waves)
+		if isDistinct && !slices.ContainsFunc(waves, waves[0].crossesWave) {
+			if crossing, isFound := r.findCrossingWave(waves[0]); isFound {
+				waves = append(waves[:min(len(waves), maxWaveCount-1)], crossing)
+			}
+		}
 	}
 	return waves, isDistinct
+}
+
+// findCrossingWave returns the strongest distinct wave that crosses hatch at a side of the garments, as a shadow's second direction
+// does. A teacher whose tile lacks it draws blots there.
+func (r *run) findCrossingWave(hatch wave) (crossing wave, isFound bool) {
+	maxRatio := 0.15 // of the hatch's power at that side
+	for _, locateSide := range []func(plane.Plane) image.Point{locateLeft, locateRight, locateTop, locateBottom} {
+		powers := r.measureSpectrum(locateSide)
+		for index, prominence := range computeProminences(powers) {
+			ratio := powers[index] / powers[getFrequencyIndex(hatch.cyclesX, hatch.cyclesY)]
+			if prominence > minDistinctProminence && ratio > maxRatio && hatch.crossesWave(getWave(index)) {
+				crossing, isFound, maxRatio = getWave(index), true, ratio
+			}
+		}
+	}
+	return crossing, isFound
 }
 
 // alignHarmonics moves each wave that is near a multiple of another one onto that multiple. Rounded separately, the harmonics of
@@ -150,19 +208,24 @@ func getFrequencyIndex(cyclesX, cyclesY int) int {
 	return (cyclesY+2*tilePeriod)%tilePeriod*tilePeriod + (cyclesX+2*tilePeriod)%tilePeriod
 }
 
-// measureSpectrum returns the summed power spectrum of one square in each of a sample of the sketches. The square is
-// horizontally centered, and starts at the row that locateTop returns.
-func (r *run) measureSpectrum(locateTop func(sketch plane.Plane) int) []float64 {
+// getWave is the inverse of getFrequencyIndex.
+func getWave(index int) wave {
+	const half = tilePeriod / 2
+	return wave{(index+half)%tilePeriod - half, (index/tilePeriod+half)%tilePeriod - half}
+}
+
+// measureSpectrum returns the summed power spectrum of one square in each of a sample of the sketches. locateSquare returns its
+// top left corner.
+func (r *run) measureSpectrum(locateSquare func(sketch plane.Plane) image.Point) []float64 {
 	powers, transform := make([]float64, tilePeriod*tilePeriod), fourier.NewCmplxFFT(tilePeriod)
-	margin := (r.pairs.Size - tilePeriod) / 2
 	for _, index := range spreadIndices(r.pairs.GetCount(), 2*alignmentSampleCount) {
 		var columns [tilePeriod][tilePeriod]complex128
 		var line [tilePeriod]complex128
 		sketch := r.decodeSketch(index)
-		top := locateTop(sketch)
+		corner := locateSquare(sketch)
 		for y := range tilePeriod {
 			for x := range line {
-				line[x] = complex(float64(sketch.GetPixel(margin+x, top+y)), 0)
+				line[x] = complex(float64(sketch.GetPixel(corner.X+x, corner.Y+y)), 0)
 			}
 			for x, coefficient := range transform.Coefficients(line[:], line[:]) {
 				columns[x][y] = coefficient
