@@ -131,7 +131,14 @@ func TestPatternOfAnotherShapeIsVisible(t *testing.T) {
 	drawBlurredDots := func(x, y int) float32 {
 		return float32(0.275 + 0.137*(math.Cos(math.Pi*float64(x+y)/12)+math.Cos(math.Pi*float64(x-y)/12)))
 	}
+	drawTriangles := func(x, y int) float32 {
+		return 0.8 * plane.ConvertBool(y%16 < 10 && math.Abs(float64(x%16)-7.5) < 0.6*float64(y%16))
+	}
+	drawDotsWithFaintCorners := func(x, y int) float32 {
+		return 0.6*plane.Clamp(float32(4.6-math.Hypot(float64(x%16)-7.5, float64(y%16)-6.5)), 0, 1) + 0.25*drawTriangles(x, y)
+	}
 	for name, test := range map[string]struct{ style, wrong patternDrawer }{
+		"triangles":   {drawTriangles, drawDotsWithFaintCorners},
 		"checks":      {drawChecks, drawBlurredDots},
 		"cross-hatch": {drawCrossHatch, func(x, _ int) float32 { return drawCrossHatch(x, 1) }},
 	} {

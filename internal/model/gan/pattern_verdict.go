@@ -16,8 +16,9 @@ func (c *Config) comparePatterns(teacher, shared drawer, samples *sampleSet, spe
 		return fidelity.Difference{}
 	}
 	maxGap := float32(0.3) // Hatches that follow the photo's shading have up to 0.14, and a chevron that became a grid 0.42.
-	if _, isLattice := spectrum.FindLattice(); isLattice {
-		maxGap = 0.15 // Checks and dots have up to 0.07, and crosses that became dots 0.22.
+	_, isLattice := spectrum.FindLattice()
+	if isLattice {
+		maxGap = 0.15 // Checks, dots and dashes have up to 0.14, and crosses or triangles that became dots mostly 0.29 or more.
 	}
 	var gaps []float32
 	for index := range min(garmentCount, samples.getCount()) {
@@ -26,9 +27,9 @@ func (c *Config) comparePatterns(teacher, shared drawer, samples *sampleSet, spe
 		if interior.ComputeMean()*float32(len(interior.Values)) < float32(c.PlaneSize*c.PlaneSize) {
 			continue
 		}
-		expected := c.averagePeriods(samples.getSketch(index), interior)
+		expected := c.averagePeriods(c.filterPattern(samples.getSketch(index), isLattice), interior)
 		measureMatch := func(style drawer) float32 {
-			return matchPeriods(expected, c.averagePeriods(style.Draw(photo, uint64(index)), interior))
+			return matchPeriods(expected, c.averagePeriods(c.filterPattern(style.Draw(photo, uint64(index)), isLattice), interior))
 		}
 		gaps = append(gaps, measureMatch(teacher)-measureMatch(shared))
 	}
@@ -38,10 +39,21 @@ func (c *Config) comparePatterns(teacher, shared drawer, samples *sampleSet, spe
 	return fidelity.Difference{Loss: float64(plane.ComputeQuantile(gaps, 0.5) / maxGap), Description: "a repeating pattern of another shape"}
 }
 
-// averagePeriods returns the mean of all squares of PlaneSize pixels of sketch under interior, relative to its mean ink.
-func (c *Config) averagePeriods(sketch []uint8, interior plane.Plane) plane.Plane {
-	const sigma = 0.8 // Thin lines match at any offset below a pixel.
-	ink := plane.DecodeBytes(sketch, c.ImageSize)[0].Blur(sigma)
+// filterPattern returns the ink of sketch, blurred so that thin lines match at any offset below a pixel. Of a lattice it keeps only
+// the edges, because its fundamentals have most of the variance and are the same for any shape.
+func (c *Config) filterPattern(sketch []uint8, isLattice bool) plane.Plane {
+	const lineSigma, fineSigma, coarseSigma = 0.8, 0.6, 2.5
+	ink := plane.DecodeBytes(sketch, c.ImageSize)[0]
+	if !isLattice {
+		return ink.Blur(lineSigma)
+	}
+	edges := ink.Blur(fineSigma)
+	nn.AddScaledValues(edges.Values, edges.Blur(coarseSigma).Values, -1)
+	return edges
+}
+
+// averagePeriods returns the mean of all squares of PlaneSize pixels of ink under interior, relative to its mean.
+func (c *Config) averagePeriods(ink, interior plane.Plane) plane.Plane {
 	mean, _ := ink.ComputeWeightedMoments(interior)
 	sums, counts := plane.New(c.PlaneSize, c.PlaneSize), plane.New(c.PlaneSize, c.PlaneSize)
 	for pixel, weight := range interior.Values {
