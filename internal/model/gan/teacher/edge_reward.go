@@ -23,6 +23,9 @@ const (
 	textureCorrelation, tracingCorrelation = 0.37, 0.46
 	// tracingTest measures up to 0.07 for styles that ignore the photo's edges, and 0.15 or more for the others.
 	unrelatedCellCorrelation, tracingCellCorrelation = 0.07, 0.13
+	// A horizontal seam crosses a whole row of cells, so chance gives a few such seams up to 0.11. These limits replace the former
+	// in a -v3 style without a hatch. A hatch's faint seams have only 0.16, and it needs their reward.
+	unhatchedUnrelatedCorrelation, unhatchedTracingCorrelation = 0.13, 0.15
 	// The edge reward's band-pass filter in pixels, and the factor of its weight, for thin lines that trace the photo's edges.
 	thinFineSigma, thinCoarseSigma, thinEdgeFactor = 0.6, 1.5, 3
 	// In a -v3 model, tracingTest alone decides: lines measure 0.39 or more, and folds and hatches up to 0.33.
@@ -101,6 +104,9 @@ func (r *run) summarizeTracing(measurements []tracingMeasurement) tracing {
 	}
 	result := tracing{share: computeRamp(test.computeCorrelation(), unrelatedCellCorrelation, tracingCellCorrelation)}
 	if r.options.HasLayout {
+		if !r.hasHatch {
+			result.share = computeRamp(test.computeCorrelation(), unhatchedUnrelatedCorrelation, unhatchedTracingCorrelation)
+		}
 		for _, correlation := range []float64{test.computeCorrelation(), lineTest.computeCorrelation()} {
 			result.lineShare = max(result.lineShare, computeRamp(correlation, textureCellCorrelation, lineCellCorrelation))
 		}

@@ -1,6 +1,7 @@
 package teacher
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/model/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/model/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model/gan/registration"
@@ -75,6 +77,38 @@ func TestEveryPenThatTracesGetsTheRewardForLines(t *testing.T) {
 	}
 	_, weight := measureEdgeWeights(t, drawSeamedPairs(1, 0), Options{HasLayout: true})
 	require.Zero(t, weight)
+}
+
+// countTracingSeamStyles returns how many of 300 styles get an edge reward, although their horizontal seams ignore the photos.
+func countTracingSeamStyles() (count int) {
+	r, random := &run{options: Options{HasLayout: true}, pairs: selection{Size: 256}}, rand.New(rand.NewPCG(1, 0))
+	for range 300 {
+		measurements := make([]tracingMeasurement, alignmentSampleCount)
+		for index := range measurements {
+			for row := range slices.Chunk(measurements[index].inkCells[:], tracingGridSize) {
+				ink, edge := random.Float64(), random.Float64()
+				for column := range row {
+					row[column].ink, row[column].edge, row[column].hasArea = ink, edge, true
+				}
+			}
+		}
+		if r.summarizeTracing(measurements).share > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestHorizontalSeamsRarelyGetTheEdgeReward(t *testing.T) {
+	require.Less(t, countTracingSeamStyles(), 10)
+}
+
+func TestKnownBugHorizontalSeamsNeverGetTheEdgeReward(t *testing.T) {
+	var violation error
+	if count := countTracingSeamStyles(); count > 0 {
+		violation = fmt.Errorf("%d styles that ignore their photos get a reward for tracing them", count)
+	}
+	knownbug.ExpectFailure(t, "traced-prints", violation)
 }
 
 func createImage(value float32) *nn.Tensor {
