@@ -71,4 +71,5 @@ The same peak with real photos at 256 pixels, on an otherwise idle 32-core machi
 | b98bf908 | 0.60, 0.59, 0.60 | 2.26, 2.15, 2.39 | 1.62, 1.72, 1.71 |
 | 1b33ce64 | 0.64, 0.64, 0.63 | 2.61, 2.68, 2.68 | 1.92, 2.07, 2.04 |
 
-So the median p99 rose by 18%. The bound rose as much, and 16 pixels are unchanged, which points to the requester's longer trainings of hatches, checks and grain. They were not switched off one by one.
+So the median p99 rose by 18%. The bound rose as much, and 16 pixels are unchanged, which points to the requester's longer trainings of hatches, checks and grain. Of the peak's styles, only the marker and sometimes the pencil
+had moved to the longer training. The marker [no longer takes it](bugs/marker-trained-as-grain.md).
