@@ -51,10 +51,14 @@ func TestLedgerIncludesTheTrafficOfAStandbyAndOfCommands(t *testing.T) {
 
 	const commandBytes = 1 << 30 // It far exceeds the homes' own traffic.
 	for index, home := range []*testHome{desk, laptop} {
-		pendingtraffic.NewCounter(home.config.Home).AddBytes(commandBytes)
-		laptop.agent.config.roleTraffic.recordPending() // The ledger's loop does that every 10 s.
-		coordinatortest.WaitUntil(t, "the agent has taken the pending bytes", func() bool { return readPendingBytes(home.config.Home) == 0 })
-		require.NoError(t, laptop.agent.ledger.Flush(time.Now()))
-		require.GreaterOrEqual(t, sumLedgerBytes(t, laptop.agent.store), uint64(index+1)*commandBytes)
+		command := pendingtraffic.NewCounter(home.config.Home)
+		command.AddBytes(commandBytes)
+		coordinatortest.WaitUntil(t, "the ledger has the command's bytes", func() bool {
+			command.RefreshCount()                          // A call stores nothing if the home's process holds the lock for 20 ms.
+			laptop.agent.config.roleTraffic.recordPending() // The ledger's loop does that every 10 s.
+			require.NoError(t, laptop.agent.ledger.Flush(time.Now()))
+			return sumLedgerBytes(t, laptop.agent.store) >= uint64(index+1)*commandBytes
+		})
+		coordinatortest.WaitUntil(t, "no byte is pending", func() bool { return readPendingBytes(home.config.Home) == 0 })
 	}
 }
