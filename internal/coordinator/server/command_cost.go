@@ -16,6 +16,8 @@ const (
 	listBytesPerCostByte = 16
 	// consentBytesPerCostByte does the same for the members' consents, which a request for a mix searches.
 	consentBytesPerCostByte = 8
+	// lostReuseCostBytes does the same for a reported reuse, for which Apply reads a mix and an entry of each member.
+	lostReuseCostBytes = 200
 	// maxStateCostBytes lets the largest command fit into a burst.
 	maxStateCostBytes = writeBurstBytes / 2
 )
@@ -25,7 +27,7 @@ func isConsentChange(command *statepb.Command) bool {
 }
 
 // estimateStateCost returns what command costs beyond its own size, because Apply visits the studio's stored consent, its live mixes,
-// lists of deposits, or the consents of a cohort.
+// lists of deposits, the consents of a cohort, or the mixes that a report names.
 func (s *Server) estimateStateCost(studioID string, command *statepb.Command) (costBytes int) {
 	pause, deposit := command.GetPauseMixes(), command.GetUpload().GetHeader().GetDeposit()
 	isStandingDeposit := deposit != nil && deposit.GetMix() == 0
@@ -33,8 +35,11 @@ func (s *Server) estimateStateCost(studioID string, command *statepb.Command) (c
 	mixNumber := cmp.Or(command.GetRecordDelivery().GetMix(), command.GetCompleteMix().GetMix())
 	readsDeposits := mixNumber != 0 || deposit != nil || isConsentChange(command) || command.GetAddDepositKeys() != nil
 	created := command.GetCreateMix()
+	for _, mix := range command.GetReportLostMixes().GetMixes() {
+		costBytes += len(mix.GetUsage().GetReusingMixes()) * lostReuseCostBytes
+	}
 	if !visitsMixes && !readsDeposits && created == nil {
-		return 0
+		return min(costBytes, maxStateCostBytes)
 	}
 	_ = s.stateMachine.View(func(machine *state.Machine, store kv.Reader) error { // It fails only until the state is loaded.
 		mixCount := machine.CountLiveMixes(studioID)
