@@ -27,7 +27,10 @@ replication, and at a handover. A stored time of the last replication was reject
 **Its cost.** With a standby, one more sync in each second in which a mix ends. An agent that crashes and restarts while it is cut off also hides the ends that were replicated in its last 2 s,
 until it reaches the standby or the coordinator.
 
-**What remains.** A rebuild of a damaged store drops those keys. A promotion can lose what was shown.
+**Third fix.** A reviewer (a model) removed the store's manifest marker after SIGKILL. The rebuild dropped those keys, and the cut-off agent showed the end again. It now salvages them.
+It sees no deletions, so each is preceded by the value 0. Otherwise it would revive the keys of replicated ends, and a laptop without a network could not draw.
+
+**What remains.** If the whole store is deleted, the ends return from their summaries without those keys. Hiding them all would keep that laptop from drawing. A promotion can lose what was shown.
 The members' roles, and the state in the answer to a change, come from the coordinator and are not stored. They include no version and no end.
 
-**Tests.** `TestCutOffAgentShowsNoMixThatItsStandbyCouldContradict`, `TestRestartedCutOffAgentShowsOnlyTheEndsThatItsStandbyHas`, `TestEndThatAnErrorReportsOutlastsAPowerLoss`. `TestCutOffAgentShowsLiveMixesWhileItsStandbyIsOutOfSync` bounds the cost.
+**Tests.** `TestCutOffAgentShowsNoMixThatItsStandbyCouldContradict`, `TestRestartedCutOffAgentShowsOnlyTheEndsThatItsStandbyHas`, `TestRebuildKeepsExactlyTheUnreplicatedEnds`, `TestEndThatAnErrorReportsOutlastsAPowerLoss`. `TestCutOffAgentShowsLiveMixesWhileItsStandbyIsOutOfSync` bounds the cost.

@@ -78,7 +78,7 @@ func (d *database) salvageRecords(directory string) (map[string]envelope, error)
 	newest := map[string]envelope{}
 	collectRecords := func(contents []byte) {
 		for found := range findEnvelopes(contents) {
-			if slices.Contains([]byte{prefixMix, prefixLedger, prefixEvent, prefixEventState}, found.key[0]) {
+			if slices.Contains([]byte{prefixMix, prefixLedger, prefixEvent, prefixEventState, prefixUnreplicatedEnd}, found.key[0]) {
 				keepNewest(newest, found)
 			}
 		}

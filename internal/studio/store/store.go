@@ -23,6 +23,7 @@
 //	e time sequence  apiv1.LedgerEntry
 //	a sequence       storepb.Event
 //	x name           the state from which the events continue (events.go), the ledger's reservation, and unanswered requests
+//	u mix            1 while the standby may lack the mix's end
 package store
 
 import (
