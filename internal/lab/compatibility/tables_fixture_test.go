@@ -4,6 +4,7 @@ package compatibility
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -94,6 +95,7 @@ func runTablesConsortium(t *testing.T, directory string) {
 	backupPath := filepath.Join(t.TempDir(), clusterBackupFile)
 	require.NoError(t, running.admin.WriteBackup(coordinatortest.NewContext(t), backupPath))
 	completeMix("lost")
+	studiotest.CallMethod(t, requester.DeleteMix, &apiv1.MixSelector{Mix: "lost"})
 	requester.Stop()
 	running.stopNode()
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, node.Name)))
@@ -107,9 +109,10 @@ func runTablesConsortium(t *testing.T, directory string) {
 	require.NoError(t, err)
 	studiotest.CallMethod(t, partner.UpdatePolicy, &apiv1.StudioPolicy{Description: new(fixtureDescription)})
 	var uses *apiv1.ListUsesResponse
-	coordinatortest.WaitUntil(t, "the partner shows the reuse and the lost mix, and the coordinator has the sketch", func() bool {
+	coordinatortest.WaitUntil(t, "the partner shows both reuses and the lost mix, and the coordinator has the sketch", func() bool {
 		uses = studiotest.CallMethod(t, partner.ListUses, &apiv1.ListUsesRequest{})
-		return findReusedMix(uses) != nil && len(uses.GetReportedDeliveries()) > 0 && running.listCredits()[0].SketchCount > 0
+		return findReusedMix(uses) != nil && len(uses.GetReportedDeliveries()) > 0 && len(uses.GetReportedReuses()) > 0 &&
+			running.listCredits()[0].SketchCount > 0
 	})
 	studiotest.CallMethod(t, partner.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{Studios: studioIDs, RequiresApproval: true}})
 	listed := studiotest.CallMethod(t, partner.ListEvents, &apiv1.ListEventsRequest{WaitMs: 60_000})
@@ -127,6 +130,17 @@ func runTablesConsortium(t *testing.T, directory string) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(protojson.Format(message)), 0o644))
 	}
 	require.NoError(t, credentials.SetAddresses([]string{node.ClientAddress}))
+	partnerStore := openStore(t, home) // The partner has no standby, so its agent lists no end as unreplicated.
+	require.NoError(t, errors.Join(partnerStore.AddUnreplicatedEnd(findReusedMix(uses).GetSpec().GetNumber()), partnerStore.Sync()))
+}
+
+func openStore(t *testing.T, home string) *store.Store {
+	credentials, err := pki.OpenCredentials(home)
+	require.NoError(t, err)
+	opened, err := store.Open(vfs.Default, store.GetDirectory(home), store.FormatOwner(credentials), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
+	return opened
 }
 
 func getNumberSelector(mix *apiv1.LocalMix) *apiv1.MixSelector {
@@ -152,11 +166,36 @@ func TestOwnerKeepsItsDescriptionUsesVetoAndTrafficOffline(t *testing.T) {
 		require.Equal(t, findReusedMix(expected).GetUsage().GetReusingMixes(), findReusedMix(actual).GetUsage().GetReusingMixes())
 		require.Len(t, actual.GetReportedDeliveries(), 1)
 		requireMessage(t, expected.GetReportedDeliveries()[0], actual.GetReportedDeliveries()[0])
+		requireMessage(t, &apiv1.ListUsesResponse{ReportedReuses: expected.GetReportedReuses()}, &apiv1.ListUsesResponse{ReportedReuses: actual.GetReportedReuses()})
 		vetoed := studiotest.CallMethod(t, owner.GetMix, getNumberSelector(readMessage(f, expectedMixFile, &apiv1.LocalMix{})))
 		require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, vetoed.GetMix().GetStatus().GetState())
 		require.True(t, slices.ContainsFunc(readLedger(t, owner), func(entry *apiv1.LedgerEntry) bool {
 			return entry.GetUnixMs() >= startUnixMs && entry.GetSizeBytes() >= pendingBytes
 		}))
+	})
+}
+
+func TestStoresKeepTheOriginOfADeletedMixAndAnUnreplicatedEnd(t *testing.T) {
+	runOnFixturesIn(t, tablesFixtureDirectory, func(t *testing.T, f *fixture) {
+		if filepath.Base(t.Name()) == "05b0f8a5.zip" {
+			t.Skip("that commit stored neither")
+		}
+		running := startNode(t, f.directory)
+		var stores []*store.Store
+		for index, id := range studioIDs {
+			f.enrollAgain(running, index)
+			f.assignStore(f.getPath(id))
+			stores = append(stores, openStore(t, f.getPath(id)))
+		}
+		reuses := readMessage(f, expectedUsesFile, &apiv1.ListUsesResponse{}).GetReportedReuses()
+		require.Len(t, reuses, 1)
+		deleted, err := stores[0].GetMix(reuses[0].GetReusingMix())
+		require.NoError(t, err)
+		require.True(t, deleted.GetIsDeleted())
+		require.Equal(t, []uint64{reuses[0].GetMix()}, store.ListOriginMixes(deleted))
+		ends, err := stores[1].ListUnreplicatedEnds()
+		require.NoError(t, err)
+		require.Equal(t, []uint64{reuses[0].GetMix()}, ends)
 	})
 }
 

@@ -2,7 +2,7 @@
 
 package upgrade
 
-// The other node fixtures have their commands only in the log. These have the state records in the store, and one later command in the log.
+// The other node fixtures have their commands only in the log. These have the state records in the store, and later commands in the log.
 
 import (
 	"bytes"
@@ -19,6 +19,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -37,6 +38,9 @@ var recordsCommitFlag = flag.String("new-records-fixture", "", "write testdata/r
 
 // standbyOwnerID has the lease and no deposit, and grantorID has no standing deposit.
 const standbyOwnerID, grantorID, fixtureWriteSequence = "oslo", "milan", 9
+
+// The restore has skipped these numbers.
+const storedReusingMix, loggedReusingMix = 1, 2
 
 var removedHomeKey, standbyHomeKey = bytes.Repeat([]byte{1}, sha256.Size), bytes.Repeat([]byte{2}, sha256.Size)
 
@@ -105,6 +109,10 @@ func (c *cluster) createGrantedMix(requester *client.Client, request *apiv1.MixR
 	return numbers[1]
 }
 
+func buildReuseReport(origin *apiv1.Mix, reusingMix uint64) *apiv1.Mix {
+	return &apiv1.Mix{Spec: origin.GetSpec(), Status: origin.GetStatus(), Usage: &apiv1.MixUsage{ReusingMixes: []uint64{reusingMix}}}
+}
+
 func TestWriteNewRecordsFixture(t *testing.T) {
 	if *recordsCommitFlag == "" {
 		t.Skip("needs -new-records-fixture")
@@ -127,9 +135,9 @@ func TestWriteNewRecordsFixture(t *testing.T) {
 	require.NoError(t, err)
 	lost, err := requester.CancelMix(ctx, mixes[0].GetSpec().GetNumber())
 	require.NoError(t, err)
-	require.NoError(t, requester.ReportLostMixes(ctx, []*apiv1.Mix{lost}))
+	require.NoError(t, requester.ReportLostMixes(ctx, []*apiv1.Mix{lost, buildReuseReport(lost, storedReusingMix)}))
 	c.replaceStandby()
-	granted := c.createGrantedMix(requester, lost.GetSpec().GetRequest())
+	granted := c.createGrantedMix(requester, proto.CloneOf(lost.GetSpec().GetRequest()))
 
 	_, err = c.startClient("lima", nil).Leave(ctx) // The purge after a departure flushes the store and truncates the log.
 	require.NoError(t, err)
@@ -139,6 +147,7 @@ func TestWriteNewRecordsFixture(t *testing.T) {
 	})
 	_, err = requester.DropMembers(ctx, &apiv1.DropMembersRequest{Mix: granted, Studios: []string{standbyOwnerID}})
 	require.NoError(t, err)
+	require.NoError(t, requester.ReportLostMixes(ctx, []*apiv1.Mix{buildReuseReport(lost, loggedReusingMix)}))
 	c.processes["node-1"].Kill()
 	require.NoError(t, os.MkdirAll(filepath.Join("testdata", "records"), 0o755))
 	c.archiveState(filepath.Join("testdata", "records", *recordsCommitFlag+".zip"))
@@ -153,19 +162,30 @@ func TestKilledNodeKeepsItsLeaseLostMixAndGrantInTheStore(t *testing.T) {
 		machine := server.NewStateMachine()
 		disk := openArchivedDisk(t, path, machine)
 		var granted uint64
-		require.NoError(t, machine.View(func(machine *state.Machine, store kv.Reader) error {
+		requireReports := func(reusingMixes ...uint64) {
+			if filepath.Base(path) == "05b0f8a5.zip" { // That commit stored no reuse.
+				reusingMixes = nil
+			}
+			lost := new(apiv1.ListLostMixesResponse)
+			require.NoError(t, machine.View(func(machine *state.Machine, store kv.Reader) error {
+				return machine.ListLostMixes(store, cohortIDs[1], nil, lost)
+			}))
+			require.EqualValues(t, 1+len(reusingMixes), lost.GetTotalCount())
+			require.Len(t, lost.GetDeliveries(), 1+len(reusingMixes))
+			for index, reusingMix := range append([]uint64{0}, reusingMixes...) {
+				require.Equal(t, reusingMix, lost.GetDeliveries()[index].GetReusingMix())
+				require.Equal(t, cohortIDs[0], lost.GetDeliveries()[index].GetRequester())
+				require.Positive(t, lost.GetDeliveries()[index].GetCreatedUnixMs())
+			}
+			granted = lost.GetDeliveries()[0].GetMix() + 2
+		}
+		requireReports(storedReusingMix)
+		require.NoError(t, machine.View(func(machine *state.Machine, _ kv.Reader) error {
 			lease, err := machine.GetLease(standbyOwnerID)
 			require.NoError(t, err)
 			require.Equal(t, [][]byte{removedHomeKey}, lease.GetRemovedHomeKeys())
 			require.Equal(t, standbyHomeKey, lease.GetStandby().GetKeyFingerprint())
 			require.EqualValues(t, fixtureWriteSequence, lease.GetStandby().GetWriteSequence())
-			lost := new(apiv1.ListLostMixesResponse)
-			require.NoError(t, machine.ListLostMixes(store, cohortIDs[1], nil, lost))
-			require.EqualValues(t, 1, lost.GetTotalCount())
-			require.Len(t, lost.GetDeliveries(), 1)
-			require.Equal(t, cohortIDs[0], lost.GetDeliveries()[0].GetRequester())
-			require.Positive(t, lost.GetDeliveries()[0].GetCreatedUnixMs())
-			granted = lost.GetDeliveries()[0].GetMix() + 2
 			return nil
 		}))
 		requireVersion := func(expected uint32) {
@@ -185,5 +205,6 @@ func TestKilledNodeKeepsItsLeaseLostMixAndGrantInTheStore(t *testing.T) {
 		_, err = disk.ApplyTask(protocol.ApplyTask{Entries: entries})
 		require.NoError(t, err)
 		requireVersion(1) // The drop leaves a cohort whose deposits are stored, if the grant is.
+		requireReports(storedReusingMix, loggedReusingMix)
 	}
 }
