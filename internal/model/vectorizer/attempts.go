@@ -120,16 +120,17 @@ func (t *sketchTracer) retryAsGrain(best attempt) attempt {
 	if keepsFeatures && !best.parts.hasFaintGrain {
 		return best
 	}
-	allowedWrongArea := float64(maxWrongArea)
+	allowedWrongArea, allowedError := float64(maxWrongArea), measureSquaredError(best.rendered, t.ink)
 	if keepsFeatures { // Otherwise the alternative is traceAllTones, which has no wrong mark.
 		wrongArea, _ := t.marks.measureWrongAreas(best.rendered)
 		allowedWrongArea = max(allowedWrongArea, wrongArea)
+		allowedError *= maxLossShare // Grain is slightly closer even to a smooth tone, but has ragged bands there.
 	}
 	candidate := t.runAttempt(t.smoothed, traceOptions{keepsTones: best.options.keepsTones, isFaintGrain: true})
 	wrongArea, _ := t.marks.measureWrongAreas(candidate.rendered)
 	isValid := candidate.isFaithful && t.isWithinLimit(candidate) && candidate.distortion <= max(1, best.distortion) &&
 		wrongArea <= allowedWrongArea && measureLostArea(candidate.rendered, t.ink) <= maxLostAreaWithStrokes
-	if isValid && measureSquaredError(candidate.rendered, t.ink) < measureSquaredError(best.rendered, t.ink) {
+	if isValid && measureSquaredError(candidate.rendered, t.ink) < allowedError {
 		return candidate
 	}
 	return best

@@ -2,6 +2,7 @@ package vectorizer
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -62,4 +63,20 @@ func TestFaintTopstitchingOnAWashIsNotGrain(t *testing.T) {
 		shapes = append(shapes, buildShape(1.5, 105, left, 185.5, left+3, 185.5), buildShape(1.5, 105, left, 205.5, left+3, 205.5))
 	}
 	require.Len(t, vectorizeLayers(t, rasterizeShapes(shapes...))[LineLayer], dashCount)
+}
+
+func TestSmoothShadingWithSpecksIsNotGrain(t *testing.T) {
+	t.Parallel()
+	const speckCount, speckInk, maxNodeCount = 60, 45, 950 // As grain, the shading has over 1,100 nodes.
+	random := rand.New(rand.NewPCG(1, 2))
+	pixels := buildTonedSkirt(80, func(x, y int) uint8 { return uint8(80 + 40*math.Sin(float64(x)/7)*math.Sin(float64(y-185)/7)) })
+	for range speckCount {
+		index := (60+random.IntN(140))*testSize + 100 + random.IntN(55)
+		for _, offset := range []int{0, 1, testSize, testSize + 1} {
+			pixels[index+offset] += speckInk
+		}
+	}
+	layers := vectorizeLayers(t, pixels)
+	require.NotEmpty(t, layers[LineLayer])
+	require.Less(t, countNodes(layers[ShadingLayer]), maxNodeCount)
 }

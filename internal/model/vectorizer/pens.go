@@ -99,7 +99,28 @@ func sortByInk(strokes []*stroke) []*stroke {
 	return strokes
 }
 
-// copyWithMeasuredInks returns the strokes other than specks, each with its own ink, in the order of assignPens.
+// groupInks replaces the ink of each of strokes by the nearest of a few grays, so that an editor can select them by color. A stroke
+// that is far from all of them keeps its ink.
+func groupInks(strokes []*stroke) []*stroke {
+	const maxGrayCount, maxInkChange = 6, 0.1
+	if len(strokes) == 0 {
+		return nil
+	}
+	var inks histogram
+	for _, current := range strokes {
+		inks[current.Ink]++
+	}
+	levels, _ := inks.clusterValues(maxGrayCount)
+	for _, current := range strokes {
+		ink := float32(current.Ink) / math.MaxUint8
+		if level := levels[findNearestLevel(levels, ink)]; max(level-ink, ink-level) <= maxInkChange {
+			current.Ink = quantizeInk(float64(level))
+		}
+	}
+	return strokes
+}
+
+// copyWithMeasuredInks returns the strokes other than specks, each with nearly its own ink, in the order of assignPens.
 func copyWithMeasuredInks(strokes []*stroke) (copies []*stroke) {
 	for _, original := range strokes {
 		if copied := *original; !copied.isSpeck(faintPenContrast) {
@@ -107,7 +128,7 @@ func copyWithMeasuredInks(strokes []*stroke) (copies []*stroke) {
 			copies = append(copies, &copied)
 		}
 	}
-	return sortByInk(copies)
+	return sortByInk(groupInks(copies))
 }
 
 // darkenOutline gives outline the ink of most lines if that is darker. A generator blurs a thin outline more than the seams.

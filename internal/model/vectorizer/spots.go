@@ -61,12 +61,13 @@ func findSpots(ink plane.Plane, outline []*stroke) (spots []spot) {
 func separateSpots(ink plane.Plane, spots []spot) (strokes []*stroke, remainder plane.Plane) {
 	remainder = clonePlane(ink)
 	for _, current := range spots {
-		strokes = append(strokes, current.stroke)
+		copied := *current.stroke
+		strokes = append(strokes, &copied)
 		for i, index := range current.indexes {
 			remainder.Values[index] = current.lineInks[i]
 		}
 	}
-	return strokes, remainder
+	return groupInks(strokes), remainder
 }
 
 // fitSpot returns a straight stroke with the peak, the mass and the principal axis of excess at indexes.

@@ -60,7 +60,7 @@ type sketchParts struct {
 	lines, outline         []*stroke
 	// gaps are the fills of traceGaps, above the washes.
 	gaps []*stroke
-	// measuredLines is the alternative to lines in which each stroke has its own ink and width.
+	// measuredLines is the alternative to lines in which each stroke has its own width, and nearly its own ink.
 	measuredLines []*stroke
 	// isOmitted and isGrainy are those of regions.
 	isOmitted plane.Plane
