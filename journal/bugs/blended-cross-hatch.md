@@ -2,7 +2,7 @@
 
 Found by a tester (a model). Judgements of sheets are model-labelled.
 
-**How it showed.** An even blend of a fineliner and a dark cross-hatch with a period of 8 pixels drew a grid of dots at 256 pixels. From the same generator, 2f407166 drew lines. A single direction stays lines.
+**How it showed.** An even blend of a fineliner and a dark cross-hatch with a period of 8 pixels drew a grid of dots at 256 pixels. From the same generator, 2f407166 drew lines. A single direction stays lines. A period of 12 pixels became dots too.
 
 **Cause.** The transport moves ink toward darker neighbors, and the crossings have the darkest. The release's [oscillating solver](../blends-with-fills.md) did not converge there.
 

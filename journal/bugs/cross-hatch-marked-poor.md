@@ -18,6 +18,8 @@ moves its pattern by whole pixels. The exemption for patterns needs 120 similar 
 A blur of 0.8 left 0.88, and 1 lowered one lost mark from 1.15 to 0.95 for the teacher, so the blur is between them. It would also unmark a wrong chevron and wrong small crosses, which are below the limit for a regular
 pattern. Both values were chosen on these trainings. The blur costs no measurable time.
 
+Through real agents, two such styles at both sizes were marked in 3 of 4 mixes before, in 0 of 4 now, and in 0 of 4 with 2f407166.
+
 **Failed.** Shifting the sketches by one pixel moved the losses between 0.29 and 1.14, without lowering them.
 
 **Test.** `TestHatchThatBecomesACrossHatchLosesNoMark`.

@@ -10,4 +10,7 @@ Found by a tester (a model). Judgements of sheets are model-labelled.
 On exact patterns with radii from 1.5 to 4 pixels, the plane explains 0.91 to 0.95 of the variance instead of 0.67 to 0.89. Through real agents, the relative error of the tone inside the garment fell from 0.95 to 0.12,
 against 0.29 with 2f407166. With a new deposit it is 0.12 against 0.13. Diamonds and white dots on a square grid look the same as before.
 
+**Open (K4).** At 128 pixels, a partner drew dots with a period of 8 pixels as dashes, and was marked, as with 2f407166. The teacher's three waves are rounded separately, and then form no lattice. Moving the third
+onto the sum of the others gave round dots in 1 of 2 trainings, and was not taken.
+
 **Test.** The staggered dots of `TestLatticeHasTheShapeAndSignOfItsPattern`.

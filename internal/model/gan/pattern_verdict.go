@@ -18,7 +18,7 @@ func (c *Config) comparePatterns(teacher, shared drawer, samples *sampleSet, spe
 	maxGap := float32(0.3) // Hatches that follow the photo's shading have up to 0.14, and a chevron that became a grid 0.42.
 	_, isLattice := spectrum.FindLattice()
 	if isLattice {
-		maxGap = 0.15 // Checks, dots and dashes have up to 0.14, and crosses or triangles that became dots mostly 0.29 or more.
+		maxGap = 0.18 // Checks, dots and dashes have up to 0.17, and crosses or triangles that became dots mostly 0.29 or more.
 	}
 	var gaps []float32
 	for index := range min(garmentCount, samples.getCount()) {
