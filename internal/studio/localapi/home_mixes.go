@@ -82,6 +82,9 @@ func (h homeService) VetoMix(ctx context.Context, request *selectorRequest) (res
 		defer cancel()
 		dropped, dropErr := dropMembers(dropCtx, drop)
 		mix = cmp.Or(dropped, mix)
+		if insertion := home.GetPolicy().BuildVetoInsertion(veto); insertion != nil && home.HasStandby && dropErr == nil {
+			_ = home.AddLocalRecord(insertion, nil) // Without it, the report commits the veto.
+		}
 		result, err := synchronizeHome(ctx, home)
 		result.isConfirmed = result.isConfirmed && dropErr == nil
 		response = connect.NewResponse(&apiv1.LocalMix{Mix: mix, IsVetoed: true, Explanation: "The studio’s owner has vetoed it."})

@@ -1,6 +1,6 @@
 package policy
 
-// This file orders the automatic records that tell the coordinator nothing new, without committing them. See policypb.Insertion.
+// This file orders the records that tell the coordinator nothing new, without committing them. See policypb.Insertion.
 
 import (
 	"bytes"
@@ -25,6 +25,15 @@ func buildInsertion(point *apiv1.CommitPoint, inserted ...*policypb.Record) *pol
 		insertion.Ids = append(insertion.Ids, record.GetId())
 	}
 	return &policypb.Record{Kind: policypb.Kind_KIND_LOCAL, Insertion: insertion}
+}
+
+// BuildVetoInsertion returns the insertion of a veto whose drop the coordinator has confirmed, or nil if that veto must be committed. Another
+// home learns of the drop from the mix, and would be stale after the commit.
+func (p *Policy) BuildVetoInsertion(veto *policypb.Record) *policypb.Record {
+	if p.Point.GetToken() == 0 || len(veto.GetWithdrawnStyles()) > 0 {
+		return nil
+	}
+	return buildInsertion(p.Point, veto)
 }
 
 // listOrderedIDs returns the IDs of the commit point, with those of the insertions whose position it still has.
