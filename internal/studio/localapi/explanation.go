@@ -23,7 +23,8 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 			sentences = append(sentences, fmt.Sprintf(format, subject))
 		}
 	}
-	if reason := s.getOwnMember(mix).GetPauseReason(); (reason == mixes.ReasonKeyChanged || reason == mixes.ReasonNotApproved) &&
+	repeatsApproval := s.getOwnMember(mix).GetNeedsApproval() && s.decisions.GetPolicy().IsMixApproved(mix.GetSpec())
+	if reason := s.getOwnMember(mix).GetPauseReason(); (reason == mixes.ReasonKeyChanged || reason == mixes.ReasonNotApproved || repeatsApproval) &&
 		!view.GetNeedsApproval() && s.getOwnMember(mix).IsActive() && !mix.GetStatus().GetState().IsFinal() {
 		sentences[0] = "It no longer needs the approval of this studio's owner. The coordinator has not confirmed that yet."
 	}
@@ -217,6 +218,8 @@ func describeMembers(mix *apiv1.Mix, isSelected func(*apiv1.MemberStatus) bool) 
 		switch {
 		case !member.IsActive():
 			description += " (" + member.GetDropReason() + ")"
+		case member.GetNeedsApproval() && mix.GetStatus().GetHasFinishedRounds(): // Only its agent knows whether the owner has approved before.
+			description += " (its owner has not approved this mix yet, or its agent has yet to repeat the approval)"
 		case member.GetNeedsApproval():
 			description += " (its owner has not approved this mix yet)"
 		case member.GetDepositNeed() != apiv1.DepositNeed_DEPOSIT_NEED_UNSPECIFIED:

@@ -82,7 +82,7 @@ func (s *Server) getOwnMember(mix *apiv1.Mix) *apiv1.MemberStatus {
 // isApprovalRequested reports whether the owner was asked to approve the mix and has not answered. The mix may have ended.
 func (s *Server) isApprovalRequested(record *storepb.MixRecord) bool {
 	return !record.GetIsVetoed() && s.getOwnMember(record.GetMix()).GetNeedsApproval() &&
-		s.getOwnMember(record.GetMix()).IsActive()
+		s.getOwnMember(record.GetMix()).IsActive() && !s.decisions.GetPolicy().IsMixApproved(record.GetMix().GetSpec())
 }
 
 func (s *Server) markOutdatedStyles(view *apiv1.LocalMix) {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -63,7 +65,7 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 		}
 	}
 	isHistory := previous == nil && !isCopied && k.isKnownToEarlierStoreLocked(record.GetMix())
-	err = k.config.Store.PutMix(record, k.config.OnChange(previous, record, isHistory)...)
+	err = k.config.Store.PutMix(record, k.config.OnChange(k.omitRepeatedApproval(previous), k.omitRepeatedApproval(record), isHistory)...)
 	if previous == nil || status.GetState().IsFinal() || status.GetVersion() > held.GetVersion() ||
 		status.CountActiveMembers() < held.CountActiveMembers() {
 		k.progressWriteCount = k.config.Store.GetWriteCount()
@@ -72,6 +74,18 @@ func (k *recordKeeper) putRecord(previous, record *storepb.MixRecord) error {
 		k.endTimes[spec.GetNumber()] = time.Now()
 	}
 	return err
+}
+
+// omitRepeatedApproval returns record, which may be nil, without the coordinator's need for an approval that the owner has given.
+func (k *recordKeeper) omitRepeatedApproval(record *storepb.MixRecord) *storepb.MixRecord {
+	spec, members := record.GetMix().GetSpec(), record.GetMix().GetStatus().GetMembers()
+	index := spec.FindMember(k.config.Studio)
+	if index < 0 || index >= len(members) || !members[index].GetNeedsApproval() || !k.config.Decisions.GetPolicy().IsMixApproved(spec) {
+		return record
+	}
+	record = proto.CloneOf(record)
+	record.Mix.Status.Members[index].NeedsApproval = false
+	return record
 }
 
 // hasFixedRevisions reports whether the change from held to status fixes the partners' revisions in the generator. In a mix of deposits,

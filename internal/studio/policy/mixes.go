@@ -76,6 +76,11 @@ func (p *Policy) AcceptsUnsealedMix(spec *apiv1.MixSpec) bool {
 	return recorded.isApproved || recorded.predatesPin
 }
 
+// IsMixApproved reports whether the owner has approved the mix. The agent repeats that approval whenever the coordinator needs one.
+func (p *Policy) IsMixApproved(spec *apiv1.MixSpec) bool {
+	return p.mixes[string(spec.GetGenesisHash())].isApproved
+}
+
 // Decision is the studio's part in one mix. The zero value allows it.
 type Decision struct {
 	// Refusal, if set, is why the studio leaves the mix. The coordinator and the cohort read it.
