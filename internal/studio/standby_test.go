@@ -128,7 +128,7 @@ func (h *testHome) inspectLease() (*standby.Home, standby.Summary) {
 	return home, home.Summarize(h.ctx)
 }
 
-// waitForExpiredLease requires that both homes are stopped. An agent tries to release its lease for only 2 s, and then leaves it to expire.
+// waitForExpiredLease requires that both homes are stopped. An agent tries to release its lease for only 6 s, and then leaves it to expire.
 func (h *testHome) waitForExpiredLease() (*standby.Home, standby.Summary) {
 	home, summary := h.inspectLease()
 	coordinatortest.WaitUntil(h.t, "the lease has expired", func() bool {

@@ -29,7 +29,7 @@ const (
 	readValidity = 2 * time.Second
 	// commandValidity is the same for calls of the coordinator, which checks the lease too. Each poll renews it.
 	commandValidity = 3 * agentPollInterval
-	// stopTimeout bounds each of the two steps of a handover.
+	// stopTimeout bounds the last exchange with the standby in a handover, and the first read of the lease in a term.
 	stopTimeout = 2 * time.Second
 )
 
@@ -433,7 +433,7 @@ func (h *Home) EndTerm(releasesLease bool) {
 	if ended == nil || !releasesLease || !h.HasStandby() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout) // A new connection, the read and the update take 4 round trips.
 	defer cancel()
 	_, _ = h.updateLease(ctx, func(lease *apiv1.AgentLease) *apiv1.UpdateLeaseRequest { // Otherwise the lease expires.
 		if !lease.HasStandby() || lease.Instance != ended.Instances[0] {
