@@ -9,3 +9,4 @@ Found by an independent tester (a model), in [the last promise check](../promise
 - **Fix.** `waitForImport` waits for the first comparison, for a partner's refresh and for the studio's own. No training starts on a recorded revision while that comparison or an import is pending.
 - **Test.** `TestUpdateWaitsForTheFirstComparison`, `TestUpdateFailsOnlyWhileTheCopyDiffers`.
 - **Cost.** A refresh just after a takeover waits for one reading of the directory. Other mixes use the stored base at once. A copy that differs still serves the earlier training, as documented.
+  Not changed: while the comparison runs, a style whose pair the other home has just withdrawn still reports the advice to adopt.
