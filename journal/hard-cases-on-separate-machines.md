@@ -224,3 +224,8 @@ The method is that of [the sketches](#the-sketches), and the release's row now i
 | cbb68f0c | 0.083 | 0.079 | 0.077 | 0.076 | 0.113 | 0.064 | 0.122 | 0.084 | 0.083 | 0.078 | 0.049 |
 
 The mean has gained, mostly by woodcut. **Fineliner and hatch are still worse than with the release**, by 0.020 and 0.015. On a sheet of 40 blends every sketch shows its garment (model-labelled).
+
+## The end of the round
+
+**The question.** Since cbb68f0c, requesters train patterned and grainy styles for longer, which raised p99 by 18% on one machine, and the homes store more for each mix. What is the main figure now, beside 2f407166,
+and do the hard loads still complete? One host cannot run 40 studios' trainings at their own speeds, so the cluster again has one machine for each of the 40 studios and 3 nodes.
