@@ -13,4 +13,9 @@ Found by an independent tester (a model). It is a regression of [an unreleased f
 - **A wrong guess.** At first only the agent had the key, so a command in a stopped copy withdrew the live home's style. `TestRecoveryInARestoredCopyLeavesTheLiveHomeCurrent` showed it.
 - **Cost.** Each commit has about 90 more bytes and the name for each shared named style. Samples are omitted first at the digests' limit. Without one, as after a commit by 2f407166, a stale home's scan withdraws
   a replaced style although the studio may have shared it again. So it does if all 8 pairs are gone.
-- **Tests.** `TestStaleHomeWithdrawsAReplacedStyleUnlessTheStudioSharesItsNewPairs`, `TestRepeatedReplacementHidesNoOtherOfTheSameScan`, `TestHomeWithoutAScanKeyKeepsTheSamples`.
+- **Third fix.** A style that was first shared after the backup stayed shared if it was replaced before the restored home's first scan, because that home had no earlier pairs to miss. The report now withdraws a style
+  that is private in the home if its first pairs there are disjoint from the sample. On real processes the partner stops drawing, and keeps drawing with the shared pairs. A directory that is only partly copied
+  at that scan can be withdrawn too.
+- **Left (unsampled-replacement).** A recovery copy beside a live agent of 2f407166 withdraws a style that was replaced and shared again, as a copy of 2f407166 does. It did not after the live agent's upgrade.
+  Keeping the style shared without a sample would bring back the leak. See `TestKnownBugRecoveryCopyWithdrawsAStyleThatHasNoSample`.
+- **Tests.** `TestStaleHomeWithdrawsAStyleThatWasReplacedBeforeItsFirstScan`, `TestStaleHomeWithdrawsAReplacedStyleUnlessTheStudioSharesItsNewPairs`, `TestRepeatedReplacementHidesNoOtherOfTheSameScan`, `TestHomeWithoutAScanKeyKeepsTheSamples`.

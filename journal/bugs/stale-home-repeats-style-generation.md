@@ -18,6 +18,10 @@ Found by an independent tester (a model).
   They could do so after a withdrawal, but an offline partner sees none.
 - **Cost.** Partners' mixes under `--end-with-withdrawal` need a refresh if the style is the one that the lost home had withdrawn, or if a stale home withdraws it before confirming it.
   They also end when the owner confirms a style that has none of the 8 sampled pairs.
-- **Without a sample,** a confirmation takes the style for the one that the coordinator shares. That concerns a new home without the keyring, and a last commit by 2f407166.
-- **Tests.** `TestStyleOfAHomeThatLacksRecordsRepeatsNoGeneration`, `TestHomeThatLacksRecordsSharesNoStyleUnderAWithdrawnGeneration`, `TestSharingABackupsStyleEndsNoWithdrawalOfTheRestoredHome`,
+- **Without a sample,** a confirmation took the style for the one that the coordinator shares. A second tester (a model) showed that on real processes, with a new home without the keyring and after a last commit by 2f407166.
+  The generation now rises unless the style has exactly the pairs of the commit point's digest. So partners need a refresh if such a style has changed at all, or was first shared after the backup.
+- **A lower generation.** After two replacements since the backup, the restored home counted one, and published the latest pairs under the generation of the withdrawn ones. A partner that had been offline meanwhile
+  kept drawing those. Each sample now has the style's generation, in 4 more bytes, and a home publishes no lower one.
+- **Tests.** `TestConfirmationWithoutASampleComparesTheDigest`, `TestRestoredHomeContinuesWithTheGenerationOfTheSharedStyle`,
+  `TestStyleOfAHomeThatLacksRecordsRepeatsNoGeneration`, `TestHomeThatLacksRecordsSharesNoStyleUnderAWithdrawnGeneration`, `TestSharingABackupsStyleEndsNoWithdrawalOfTheRestoredHome`,
   `TestBackupsStyleGetsANewGenerationOnlyIfTheCoordinatorSharesAnother`.

@@ -11,8 +11,9 @@ import (
 )
 
 func (l *Log) recordSummerStyle(t *testing.T, generation uint32) {
+	style := &membershippb.Style{Name: "summer", Generation: generation}
 	require.NoError(t, l.Restrict(&policypb.Record{
-		Membership: &membershippb.Change{Styles: []*membershippb.Style{{Name: "summer", Generation: generation}}},
+		Membership: &membershippb.Change{Styles: []*membershippb.Style{style}, Assignments: buildAssignments(style, string(rune('a'+generation)))},
 	}))
 }
 
@@ -25,15 +26,16 @@ func (l *Log) shareSummerStyle(t *testing.T, studios ...string) (generation uint
 func TestHomeThatLacksRecordsSharesNoStyleUnderAWithdrawnGeneration(t *testing.T) {
 	t.Parallel()
 	for _, isWithdrawn := range []bool{true, false} {
-		coordinator, lost := startSharingHome(t)
-		backup := lost.copyRecords()
+		coordinator, first := startSharingHome(t)
+		backup := first.copyRecords()
+		lost := coordinator.connectLogWithScanKey(t, "key", backup)
 		lost.recordSummerStyle(t, 0)
 		require.Equal(t, uint32(1), lost.shareSummerStyle(t, "paris"))
 		if isWithdrawn {
 			lost.shareSummerStyle(t)
 		}
 
-		restored := coordinator.openLog(backup)
+		restored := coordinator.openLogWithScanKey(t, "key", backup)
 		restored.recordSummerStyle(t, 0) // The home is still offline, and cannot know that it lacks records.
 		restored.requireConfirmation(t)
 		generation := restored.shareSummerStyle(t, "paris")

@@ -1,12 +1,15 @@
 package decisions
 
 import (
+	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/knownbug"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
 	"github.com/sketchmix/sketchmix/internal/studio/membership/membershippb"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
@@ -14,14 +17,30 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/records"
 )
 
-// connectLogWithScanKey is openLog for a connected home with Config.ScanKey.
-func (c *fakeCoordinator) connectLogWithScanKey(t *testing.T, scanKey string, stored []records.Record) *Log {
+// openLogWithScanKey is openLog for a home with Config.ScanKey.
+func (c *fakeCoordinator) openLogWithScanKey(t *testing.T, scanKey string, stored []records.Record) *Log {
 	store := records.NewInMemory()
 	mergeRecords(store, stored)
 	log, err := Open(Config{Studio: "own", Store: store, Coordinator: c, Logger: slog.New(slog.DiscardHandler), ScanKey: []byte(scanKey)})
 	require.NoError(t, err)
+	return log
+}
+
+func (c *fakeCoordinator) connectLogWithScanKey(t *testing.T, scanKey string, stored []records.Record) *Log {
+	log := c.openLogWithScanKey(t, scanKey, stored)
 	log.requireConfirmation(t)
 	return log
+}
+
+// buildAssignments returns one assignment to style for each byte of pairs.
+func buildAssignments(style *membershippb.Style, pairs string) (assignments []*membershippb.Assignment) {
+	for _, pair := range []byte(pairs) {
+		assignments = append(assignments, &membershippb.Assignment{
+			Sketch: []byte{pair}, StyleId: membership.FormatStyleID(style), Status: membershippb.Status_STATUS_ASSIGNED,
+			Locations: []*membershippb.Location{{ContentId: uint64(pair)}},
+		})
+	}
+	return assignments
 }
 
 // replaceStyles records one scan that has found a new style of each name, with one pair for each byte of its value.
@@ -33,12 +52,7 @@ func (l *Log) replaceStyles(t *testing.T, pairsByName map[string]string) {
 		if record.Membership.Styles = append(record.Membership.Styles, style); style.GetGeneration() > 0 {
 			record.Sharing = append(record.Sharing, policy.ListStyleSharing(nil, name)...)
 		}
-		for _, pair := range []byte(pairs) {
-			record.Membership.Assignments = append(record.Membership.Assignments, &membershippb.Assignment{
-				Sketch: []byte{pair}, StyleId: membership.FormatStyleID(style), Status: membershippb.Status_STATUS_ASSIGNED,
-				Locations: []*membershippb.Location{{ContentId: uint64(pair)}},
-			})
-		}
+		record.Membership.Assignments = append(record.Membership.Assignments, buildAssignments(style, pairs)...)
 	}
 	require.NoError(t, l.Restrict(record))
 	l.requireConfirmation(t)
@@ -129,4 +143,69 @@ func TestBackupsStyleGetsANewGenerationOnlyIfTheCoordinatorSharesAnother(t *test
 		restored.shareStyle(t, "winter")
 		require.Equal(t, uint32(1), restored.shareStyle(t, "winter", "paris"), "after a %s, the same style resumes", name)
 	}
+}
+
+func TestStaleHomeWithdrawsAStyleThatWasReplacedBeforeItsFirstScan(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		scanKey       string
+		scans         []string
+		expectsShared bool
+	}{
+		"other pairs":                 {"key", []string{"ef"}, false},
+		"no pairs":                    {"key", []string{""}, true},
+		"no pairs, then other pairs":  {"key", []string{"", "ef"}, false},
+		"changed shared pairs":        {"key", []string{"de"}, true},
+		"other pairs and another key": {"other", []string{"ef"}, true},
+	} {
+		coordinator, backup := loseHome(t, map[string]string{"spring": "cd"})
+		stale := coordinator.connectLogWithScanKey(t, test.scanKey, backup)
+		for _, pairs := range test.scans {
+			change := &membershippb.Change{Styles: []*membershippb.Style{{Name: "spring"}}}
+			change.Assignments = buildAssignments(change.GetStyles()[0], pairs)
+			require.NoError(t, stale.Restrict(&policypb.Record{Membership: change}))
+			stale.requireConfirmation(t)
+		}
+		require.Equal(t, test.expectsShared, !policy.IsPrivate(coordinator.point.GetSharing(), "spring"), name)
+		require.False(t, policy.IsPrivate(coordinator.point.GetSharing(), "winter"), name)
+	}
+}
+
+func TestConfirmationWithoutASampleComparesTheDigest(t *testing.T) {
+	t.Parallel()
+	coordinator, backup := loseHome(t, map[string]string{"summer": "cd"})
+	restored := coordinator.connectLogWithScanKey(t, "", backup)
+	require.Greater(t, restored.shareStyle(t, "summer", "paris", "rome"), uint32(2))
+	require.Equal(t, uint32(1), restored.shareStyle(t, "winter", "paris", "rome"))
+}
+
+func TestRestoredHomeContinuesWithTheGenerationOfTheSharedStyle(t *testing.T) {
+	t.Parallel()
+	coordinator, first := startSharingHome(t)
+	coordinator.listsAllIDs = true
+	backup := first.copyRecords()
+	lost := coordinator.connectLogWithScanKey(t, "key", backup)
+	var generation uint32
+	for _, pairs := range []string{"cd", "ef"} {
+		lost.replaceStyles(t, map[string]string{"summer": pairs})
+		generation = lost.shareStyle(t, "summer", "paris")
+	}
+	restored := coordinator.connectLogWithScanKey(t, "key", backup)
+	restored.replaceStyles(t, map[string]string{"summer": "ef"})
+	require.Equal(t, generation, restored.shareStyle(t, "summer", "paris"))
+	restored.shareStyle(t, "summer")
+	require.Equal(t, generation, restored.shareStyle(t, "summer", "paris"), "the same style resumes")
+}
+
+func TestKnownBugRecoveryCopyWithdrawsAStyleThatHasNoSample(t *testing.T) {
+	t.Parallel()
+	coordinator, backup := loseHome(t, map[string]string{"summer": "cd"})
+	digests := coordinator.point.GetLog().GetDigests() // An agent of 2f407166 commits no sample.
+	digests.Styles = slices.DeleteFunc(digests.Styles, func(digest *apiv1.StyleDigest) bool { return digest.GetStyle() == "#sample-summer" })
+	coordinator.connectLogWithScanKey(t, "key", backup).replaceStyles(t, map[string]string{"summer": "cd"})
+	var violation error
+	if policy.IsPrivate(coordinator.point.GetSharing(), "summer") {
+		violation = errors.New("the copy has withdrawn summer, although it has the pairs that the studio shares")
+	}
+	knownbug.ExpectFailure(t, "unsampled-replacement", violation)
 }

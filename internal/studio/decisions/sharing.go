@@ -125,6 +125,8 @@ func (l *Log) SetSharing(ctx context.Context, command SharingCommand) error {
 		widening := &policypb.Record{Author: author, Sharing: sharing, Summary: describeSharing(style, stated)}
 		if current.MayRepeatGeneration(style) {
 			widening.MinGeneration = uint32(max(0, time.Now().Unix()))
+		} else if current.LacksRecords() { // The commit point has the generation only while the style is shared.
+			widening.MinGeneration = current.GetGeneration(style)
 		}
 		if command.MayConfirm {
 			widening.Confirmation = current.BuildConfirmation(style, previous, stated)

@@ -49,7 +49,9 @@ func (p *Policy) BuildReport() *apiv1.CommitDecisionsRequest {
 func (p *Policy) buildReportedSharing() *apiv1.Sharing {
 	enforced, limit := p.Point.GetSharing(), p.Sharing
 	if p.lacksRecords && !p.HasUncommitted(policypb.Kind_KIND_BASELINE) {
-		limit = enforced
+		limit = ApplySharing(enforced, &policypb.Record{
+			Kind: policypb.Kind_KIND_RESTRICTION, Sharing: ListStyleSharing(nil, p.listUnobservedReplacements()...),
+		})
 		for _, record := range p.uncommitted {
 			if record.GetKind() == policypb.Kind_KIND_JOIN {
 				limit = p.addSafeguards(applyRepeatedJoin(limit, record))

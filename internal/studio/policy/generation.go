@@ -12,17 +12,18 @@ import (
 // GetGeneration returns the StyleProfile.generation of the latest style with name, or 0 if there has been none.
 func (p *Policy) GetGeneration(name string) uint32 {
 	generation, _ := p.traceStyle(name)
-	return generation
+	sharedGeneration, _ := p.findStoredSample(name)
+	return max(generation, sharedGeneration)
 }
 
 // MayRepeatGeneration reports whether partners could take the style for another one of its name, if the owner shared or confirmed it now.
-// That one is either withdrawn, or still shared with other pairs.
+// That one is either withdrawn, or still shared and possibly with other pairs.
 func (p *Policy) MayRepeatGeneration(name string) bool {
 	if name == "" || !p.lacksRecords {
 		return false
 	}
 	_, isChecked := p.traceStyle(name)
-	return !isChecked && (IsPrivate(p.Point.GetSharing(), name) || p.compareSample(name) == sampleDisjoint)
+	return !isChecked && (IsPrivate(p.Point.GetSharing(), name) || !p.hasSharedPairs(name))
 }
 
 // traceStyle sets isChecked if the owner has shared or confirmed the style after the last record that the home lacks. That decision has
