@@ -91,6 +91,9 @@ func (c *Client) findLeaderlessSurvivors(ctx context.Context) ([]survivor, error
 			return nil, err
 		}
 		if !slices.ContainsFunc(survivors, survivor.hasLeader) || slices.ContainsFunc(survivors, survivor.isFenced) {
+			if slices.ContainsFunc(survivors, survivor.hasUnknownLevel) && time.Since(startTime) < leaderTimeout && clock.Sleep(ctx, recoveryPollInterval) == nil {
+				continue
+			}
 			return survivors, nil
 		}
 		c.reportProgress("Checking that the leader has a quorum.")
@@ -112,6 +115,12 @@ func (s survivor) hasLeader() bool { return s.status.GetReplica().GetLeader() !=
 func (s survivor) isFenced() bool {
 	summary, _ := s.decodeSummary() // A node of an older release has no seal.
 	return summary.IsFenced()
+}
+
+// hasUnknownLevel reports whether the node has just started, and may yet apply the committed entry of feature level 3.
+func (s survivor) hasUnknownLevel() bool {
+	summary, _ := s.decodeSummary() // A node of an older release reports no level.
+	return summary.IsBelowLevel3 && summary.Applied.Index < summary.CommitIndex
 }
 
 // checkCertificates refuses a recovery while a certificate of the home or a survivor makes running nodes appear stopped.
