@@ -25,7 +25,7 @@ func (s *State) ListItemsInUse(styleName string) []string {
 
 func (s *State) listItems(styleName string, isSelected func(*pb.Assignment) bool) (items []string) {
 	styleID := s.findStyleID(styleName)
-	for key := range s.assignments {
+	for _, key := range s.listKeys(styleID) {
 		if assignment := s.findAssignment(key, styleID); isSelected(assignment) {
 			for _, location := range assignment.GetLocations() {
 				items = append(items, formatPairItem(styleName, location.GetContentId()))

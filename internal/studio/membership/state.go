@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -53,6 +54,8 @@ type State struct {
 	holdsAdditions bool
 	// digests and itemsInUse cache the results of ComputeDigest and ListItemsInUse by style name.
 	digests, itemsInUse sync.Map
+	// keysByStyleID is nil until listKeys builds it, and after a Builder has changed an assignment.
+	keysByStyleID atomic.Pointer[map[string][]sketchKey]
 }
 
 // HoldsAdditions reports whether every new drawing of a shared style needs a release.
@@ -106,9 +109,24 @@ func hasEntered(assignment *pb.Assignment) bool {
 	return assignment.GetStatus() == statusAssigned || assignment.GetIsDeferred()
 }
 
+// listKeys returns the sketches that have an assignment to the style, in any order. The caller must not modify the result.
+func (s *State) listKeys(styleID string) []sketchKey {
+	if cached := s.keysByStyleID.Load(); cached != nil {
+		return (*cached)[styleID]
+	}
+	keysByStyleID := map[string][]sketchKey{}
+	for key, assignments := range s.assignments {
+		for _, assignment := range assignments {
+			keysByStyleID[assignment.GetStyleId()] = append(keysByStyleID[assignment.GetStyleId()], key)
+		}
+	}
+	s.keysByStyleID.Store(&keysByStyleID)
+	return keysByStyleID[styleID]
+}
+
 func (s *State) listKeysInUse(styleName string) (keys []sketchKey) {
 	styleID := s.findStyleID(styleName)
-	for key := range s.assignments {
+	for _, key := range s.listKeys(styleID) {
 		if isInUse(s.findAssignment(key, styleID)) {
 			keys = append(keys, key)
 		}
@@ -119,8 +137,8 @@ func (s *State) listKeysInUse(styleName string) (keys []sketchKey) {
 // IsEmptied reports whether a scan has found a style of this name, and the latest one has found no pair of it.
 func (s *State) IsEmptied(styleName string) bool {
 	styleID := s.findStyleID(styleName)
-	for key := range s.assignments {
-		if assignment := s.findAssignment(key, styleID); assignment != nil && !assignment.GetIsAbsent() {
+	for _, key := range s.listKeys(styleID) {
+		if !s.findAssignment(key, styleID).GetIsAbsent() {
 			return false
 		}
 	}
@@ -220,8 +238,8 @@ type Builder struct {
 func NewBuilder(previous *State) *Builder {
 	previous = cmp.Or(previous, &State{})
 	return &Builder{state: State{
-		cloneMap(previous.stylesByID), cloneMap(previous.stylesByName), cloneMap(previous.assignments), cloneMap(previous.signatures),
-		previous.holdsAdditions, sync.Map{}, sync.Map{},
+		stylesByID: cloneMap(previous.stylesByID), stylesByName: cloneMap(previous.stylesByName), assignments: cloneMap(previous.assignments),
+		signatures: cloneMap(previous.signatures), holdsAdditions: previous.holdsAdditions,
 	}}
 }
 
@@ -304,6 +322,7 @@ func (b *Builder) putSketch(sketch *pb.Sketch) {
 			}
 		}
 		delete(b.state.assignments, contentKey)
+		b.state.keysByStyleID.Store(nil)
 	}
 }
 
@@ -320,6 +339,7 @@ func (b *Builder) putAssignment(next *pb.Assignment) {
 	if b.state.assignments[key] = assignments; len(assignments) == 0 {
 		delete(b.state.assignments, key)
 	}
+	b.state.keysByStyleID.Store(nil)
 }
 
 // ListContentIDsInUse returns the set of the pairs that a style may use.

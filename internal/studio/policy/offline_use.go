@@ -102,7 +102,8 @@ func (p *Policy) GetOfflineUse(style string) apiv1.OfflineUse {
 
 // GetConsent returns the restrictions of a style.
 func (p *Policy) GetConsent(style string) membership.Consent {
-	return membership.Consent{Sharing: p.Sharing.FindStyle(style), ForbidsOfflineUse: p.GetOfflineUse(style) == apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN}
+	p.indexOnce.Do(func() { p.sharingByStyle = p.Sharing.IndexStyles() })
+	return membership.Consent{Sharing: p.sharingByStyle[style], ForbidsOfflineUse: p.GetOfflineUse(style) == apiv1.OfflineUse_OFFLINE_USE_FORBIDDEN}
 }
 
 // GetDefaultOfflineUse returns the value of StudioPolicy.allows_offline_use.

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/membership"
@@ -89,6 +90,9 @@ type Policy struct {
 	staleness *staleness
 	// final is the result of applied, and committed that of the records before the uncommitted restrictions.
 	final, committed fold
+	// sharingByStyle indexes Sharing from the first call of GetConsent on.
+	sharingByStyle map[string]*apiv1.Sharing
+	indexOnce      sync.Once
 }
 
 // fold is the part of a policy of which the commit point has digests.

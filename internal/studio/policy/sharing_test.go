@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +46,20 @@ func TestIntersectionAllowsExactlyTheMixesThatBothConsentsAllow(t *testing.T) {
 func TestNamedStyleIsPrivateAlthoughTheDefaultStyleIsShared(t *testing.T) {
 	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "b"}, {Studio: "a", Style: "maria"}}}}
 	require.NotEmpty(t, (&Policy{Input: Input{Studio: "a"}}).DecideMixUnder(&apiv1.Sharing{IsSharedWithAll: true}, spec).Refusal)
+}
+
+// The agent compares the consents of all pairs of styles. A linear search for each would exceed the timeout of `go test`.
+func TestConsentOfAStyleIsFoundInConstantTime(t *testing.T) {
+	const styleCount, lookupCount = 100_000, 2_000_000
+	current := &Policy{Sharing: &apiv1.Sharing{}}
+	for index := range styleCount {
+		current.Sharing.Styles = append(current.Sharing.Styles, &apiv1.StyleSharing{Style: strconv.Itoa(index), Sharing: &apiv1.Sharing{}})
+	}
+	for index := range lookupCount {
+		if named := current.Sharing.Styles[index%styleCount]; current.GetConsent(named.GetStyle()).Sharing != named.GetSharing() {
+			t.Fatalf("GetConsent(%q) has the sharing of another style", named.GetStyle())
+		}
+	}
+	require.Same(t, current.Sharing, current.GetConsent("").Sharing)
+	require.Nil(t, current.GetConsent("absent").Sharing)
 }

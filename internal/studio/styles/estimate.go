@@ -56,6 +56,7 @@ func (v *view) estimateBatchDuration() time.Duration {
 			if other != target && !isIgnored && other.countProposedPairs() > 0 && v.canInherit(other.name, name) &&
 				(!v.batch.styleNames[other.name] || !v.canInherit(name, other.name) || other.name < name) {
 				trainingCost = childCost
+				break
 			}
 		}
 		if prepared := target.findDefaultPreparation(); !target.isBeingPrepared() {
