@@ -86,7 +86,7 @@ above 2 GiB, or 4 GiB in the mixes of external models, and none was. Unless stat
 | A pair's file of 512 MiB and 80 million pixels | Used | Named and skipped | |
 | A photo of 128 MiB and a mask of 40 MiB | Drawn together in 2.7 s and 836 MiB | `draw` names it, and draws the other photos. The JSON API still draws one more byte. | |
 | A photo of 80 million pixels, as JPEG, PNG, TIFF and WebP; 65,535 per side | Drawn in 0.5 to 5.5 s | Named and skipped. WebP was not tried. | |
-| The decoders' 640 MB | | **A progressive JPEG file of 80 million pixels without subsampling takes 1,466 MiB,** and so do four. It is now part of files/08. | |
+| The decoders' 640 MB | | **A progressive JPEG file of 80 million pixels without subsampling takes 1,466 MiB,** and so do four. It is [a known issue](bugs/progressive-jpeg.md). | |
 | `--size` 4,096, `--detail` 100, a page of 50 to 2,000 mm, a crop of at least 16 pixels, marks of 1,024 pixels | Drawn | Refused | |
 | 1,024 photos in a request | Drawn in 0.6 s, and 64 at 4,096 pixels in 8.5 s | 1,025 are refused | |
 | 200 photos on the page, in Chromium | All are stored | Of 201, none is added | |
@@ -134,7 +134,7 @@ A restriction during each load took at most 13 ms.
 
 | Case | Measured | Why it stays |
 |---|---|---|
-| 514 styles with 35,000 pairs, shared one by one during their first import | The 101st `studio share` took 3.6 s, and the 123rd failed as unconfirmed after 14 s. A withdrawal then succeeded in 6 s, and `studio status` took 4.5 s. With 61 trained styles, the restrictions above took under 0.4 s. | 72% of the CPU time was `estimateBatchDuration`, which is cubic in the styles. A build that read each consent once cut the status to 0.15 s, but its 149th command failed too, with the time spread over `buildDigests`, `measureBlockers` and the scan. It was not kept. |
+| 514 styles with 35,000 pairs, shared one by one during their first import | The 101st `studio share` took 3.6 s, and the 123rd failed as unconfirmed after 14 s. A withdrawal then succeeded in 6 s, and `studio status` took 4.5 s. With 61 trained styles, the restrictions above took under 0.4 s. | 72% of the CPU time was `estimateBatchDuration`, which is cubic in the styles. A build that read each consent once cut the status to 0.15 s, but its 149th command failed too, with the time spread over `buildDigests`, `measureBlockers` and the scan. It was not kept. [Two indexes later fixed it](bugs/share-fails-with-500-styles.md). |
 | Mixes that alternate among three styles of 256 pixels, of which the agent keeps two in memory | 0.11 s of CPU time per mix, against 0.05 s with two, in three alternating runs of 12 | Each further style would cost up to 40 MB, to save 0.06 s. |
 | A studio with small images joins while a mix waits for a one-time training of 256 pixels | The deposits of 16 pixels followed that training, about 70 s later, and took 5 s. The status was not `ready` until then. | The [precedence](bugs/awaited-import-has-no-precedence.md) is intended, and by the code a mix that needs such a deposit gets it too. The manual now says that they wait. |
 | `mix rename` with the ID of a refreshed mix | The older mix keeps the name, which then selects it | An ID selects one mix, as a test requires. The manual now says so. |

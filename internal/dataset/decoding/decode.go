@@ -154,7 +154,11 @@ func DecodeImage(ctx context.Context, file *io.SectionReader, target Reduction) 
 	if size := fileFormat.readDisplayedSize(file, config); target.Part != wholeImage && size.X <= size.Y {
 		return nil, fmt.Errorf("image of %dx%d pixels is not a side-by-side pair, which is wider than high", size.X, size.Y)
 	}
-	memoryBytes := min(decodeBudgetBytes, fileFormat.estimateMemoryBytes(config))
+	memoryBytes := fileFormat.estimateMemoryBytes(config)
+	if fileFormat.name == "JPEG" {
+		memoryBytes = max(memoryBytes, estimateProgressiveJPEGBytes(file))
+	}
+	memoryBytes = min(decodeBudgetBytes, memoryBytes) // A larger image is decoded alone.
 	if err := decodeBudget.Acquire(ctx, memoryBytes); err != nil {
 		return nil, err
 	}

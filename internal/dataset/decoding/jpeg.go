@@ -25,15 +25,42 @@ func decodeJPEGConfig(file *io.SectionReader) (image.Config, error) {
 	if err == nil {
 		return config, nil
 	}
+	if frame := findFrameHeader(file); frame != nil {
+		return image.Config{Width: frame.width, Height: frame.height}, nil
+	}
+	return config, err
+}
+
+// findFrameHeader returns nil if the file's first frame header is absent or invalid.
+func findFrameHeader(file *io.SectionReader) *jpegFrame {
 	for segment := range iterateJPEGSegments(file) {
 		if frame := (jpegFrame{}); isFrameMarker(segment.marker) {
 			if frame.readFrameHeader(segment.marker, ReadBytes(file, segment.offset, int(segment.length))) != nil {
 				break
 			}
-			return image.Config{Width: frame.width, Height: frame.height}, nil
+			return &frame
 		}
 	}
-	return config, err
+	return nil
+}
+
+// estimateProgressiveJPEGBytes returns the memory that image/jpeg allocates for a progressive file, and 0 for any other.
+func estimateProgressiveJPEGBytes(file *io.SectionReader) (sizeBytes int64) {
+	// That package keeps a 32-bit coefficient beside each sample, and copies an RGB or CMYK image into an interleaved one.
+	const bytesPerSample, interleavedBytesPerPixel = 5, 4
+	frame := findFrameHeader(file)
+	if frame == nil || !frame.isProgressive {
+		return 0
+	}
+	pixelCount := int64(frame.width) * int64(frame.height)
+	for _, component := range frame.components {
+		sampleCount := pixelCount * int64(component.horizontalFactor*component.verticalFactor) / int64(frame.maxHorizontalFactor*frame.maxVerticalFactor)
+		sizeBytes += sampleCount * bytesPerSample
+	}
+	if len(frame.components) == cmykComponentCount || frame.components[0].id == 'R' {
+		sizeBytes += pixelCount * interleavedBytesPerPixel
+	}
+	return sizeBytes
 }
 
 func decodeJPEG(file *io.SectionReader) (rowSource, error) {

@@ -20,3 +20,12 @@ func TestOneAVIFPhotoFitsTheMemoryBudget(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "files/08", violation)
 }
+
+func TestOneProgressiveJPEGPhotoFitsTheMemoryBudget(t *testing.T) {
+	require.LessOrEqual(t, estimateProgressiveJPEGBytes(encodeProgressiveHeader(10_000, 8000, 0x22)), int64(decodeBudgetBytes))
+	var violation error
+	if peakBytes := estimateProgressiveJPEGBytes(encodeProgressiveHeader(10_000, 8000, 0x11)); peakBytes > decodeBudgetBytes {
+		violation = fmt.Errorf("80 megapixels without subsampling take %d bytes, expected at most %d", peakBytes, decodeBudgetBytes)
+	}
+	knownbug.ExpectFailure(t, "progressive-jpeg", violation)
+}
