@@ -8,4 +8,6 @@
 - **Test.** `TestHomeChoosesAnotherWorkerPortIfItsChoiceIsTakenBeforeItListens`.
 - **The page's port on the LAN** had the same window. A tester (a model) started a real standby beside a program that held that port for 20 ms in every 50, and 6 of 14 starts exited.
   The same repetition now covers it, and a gateway that fails to listen closes its other listeners. The test is `TestHomeChoosesAnotherPagePortIfItsChoiceIsTakenBeforeItListens`.
+  A second tester (a model) repeated that on the fix, also with an agent and with `--listen`: none of 28 starts exited, with 7 repetitions among them. Of the 14 that were
+  inspected, each served the page and the API and had no extra listener. A taken port that the owner had chosen was still an error.
 - **Cost.** None.

@@ -5,4 +5,6 @@
 - **Cause.** A partial body is stored under its studio, digest and size. The node cannot tell a cancelled upload from a lost link, and serves the bytes to nobody.
 - **Not fixed.** Dropping a studio's bodies at each restriction would repeat the uploads that it does not concern, which `TestBodyIsSentOnceAlthoughARestrictionOutdatesItsOffer` forbids.
   Dropping only the right ones needs the offer's header, which the notes between nodes lack. Neither was built.
+  The receiving node could keep the header, and tell its peers with the existing empty note. But the state records no withdrawal by style, only a token that every restriction changes. So that node
+  learns of one only if it serves the commit itself, which misses the agent that has reconnected elsewhere. That partial fix was not built either.
 - **Test.** `TestNodeDiscardsTheInterruptedBodyOfAWithdrawnDeposit` is an expected failure.
