@@ -1,10 +1,14 @@
-# A merge gave a withdrawn style the sharing of the earlier one of its name (merged-replacement)
+# A merge gave a withdrawn style the sharing of the earlier one of its name
 
 Found by an independent tester (a model), on real processes.
 
 - **How it showed.** While the standby was off, the agent replaced the style `flats` by other pairs, and withdrew it. The standby was promoted with a data directory that lacked the new definition, and the owner shared the `flats`
   that it showed. That stale home uploaded nothing. After the first home had returned and merged, a partner's mix used the later style's pairs.
 - **Cause.** A consent names a style by its name alone, and applies to whichever style has that name at its position in the log.
-- **Not fixed.** The record would have to name the generation that its author saw, and every reader would have to ignore it for another one. The coordinator has already committed the wider consent by then, and a home of
-  2f407166 would derive another policy from the same log. Refusing such a widening in a stale home would block the documented confirmation after a restore. Neither was built.
-- **Test.** `TestKnownBugSharingAnOlderStyleSharesItsWithdrawnSuccessorAfterAMerge`.
+- **Fix.** A widening stores how many styles of the name its writer knew (`style_counts`). If the log has more, the next synchronization stores a restriction to the consent from before those widenings, before any upload.
+  The later style thus keeps the partners that it had. Because the restriction is an ordinary record, the history shows it and a home of 2f407166 derives the same policy.
+- **Rejected by reasoning.** Ignoring the widening while deriving the policy would make the releases disagree, and explain nothing. Refusing it in a stale home would block the documented confirmation after a restore.
+- **Checked on real processes,** after a promotion and after a restore, with a withdrawn and with a shared successor. A mix that waited for the stale home fails, and an unreplaced style stays shared.
+- **Cost.** A few bytes per widening, and no new version of the records. The owner repeats the sharing if the stale home had the later pairs under an earlier generation.
+- **Left.** A widening by 2f407166 has no count. Two styles to which the homes have given the same generation count as one.
+- **Test.** `TestMergeAppliesNoWideningToALaterStyleOfTheName`.

@@ -130,7 +130,7 @@ func (l *Log) reportRestrictions(ctx context.Context) error {
 			return fmt.Errorf("the coordinator still lacks restrictions after %d requests", requestCount)
 		}
 		current := l.GetPolicy()
-		if withdrawal := current.BuildOverflowWithdrawal(); withdrawal != nil {
+		if withdrawal := cmp.Or(current.BuildReplacementRestriction(), current.BuildOverflowWithdrawal()); withdrawal != nil {
 			err = l.appendRecord(policypb.Kind_KIND_RESTRICTION, withdrawal, nil)
 			continue
 		}
@@ -238,6 +238,7 @@ func (l *Log) Widen(ctx context.Context, build func(*policy.Policy) (*policypb.R
 		return err
 	}
 	record.Id, record.Kind = cmp.Or(record.GetId(), generateID()), policypb.Kind_KIND_WIDENING
+	record.StyleCounts = current.CountStatedStyles(record)
 	request, err := current.CheckWidening(record)
 	if err = cmp.Or(err, checkWideningGuard(ctx, initial, current)); err == nil {
 		err = l.appendRecord(record.GetKind(), record, nil)
