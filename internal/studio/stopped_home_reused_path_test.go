@@ -48,3 +48,35 @@ func TestDefiningAStyleBesideAStandbyFindsMovedPairsWhosePathsAreReused(t *testi
 		})
 	}
 }
+
+func TestDefiningAStyleBesideAStandbyFindsAPairThatHasReplacedOneOfItsFiles(t *testing.T) {
+	for change, isEdited := range map[string]bool{"moved": false, "moved and edited": true} {
+		t.Run(change, func(t *testing.T) {
+			s, _, _ := stopWithClientPairs(t)
+			laptop := startLaptop(s.owner)
+			_, err := laptop.joinStandby(laptop.addStandby())
+			require.NoError(t, err)
+			laptop.stopAgent()
+			for _, side := range []string{"photos", "sketches"} {
+				sources, err := filepath.Glob(filepath.Join(s.directory, side, "*.png"))
+				require.NoError(t, err)
+				targets, err := filepath.Glob(filepath.Join(s.directory, side, "client", "*"))
+				require.NoError(t, err)
+				require.NoError(t, os.Rename(sources[0], targets[0]))
+				if isEdited {
+					content, err := os.ReadFile(targets[0])
+					require.NoError(t, err)
+					require.NoError(t, os.WriteFile(targets[0], append(content, 0), 0o600))
+				}
+			}
+			request := &apiv1.DefineStyleRequest{Name: "client", Subdirectories: []string{"client"}}
+			response, err := s.owner.openHomeService().DefineStyle(t.Context(), connect.NewRequest(request))
+			if isEdited {
+				require.ErrorContains(t, err, "cannot tell")
+				return
+			}
+			require.NoError(t, err)
+			require.EqualValues(t, clientPairCount+1, response.Msg.GetStyles()[0].GetPairCount(), "the other copy still has the overwritten pair")
+		})
+	}
+}

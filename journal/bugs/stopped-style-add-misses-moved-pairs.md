@@ -13,6 +13,9 @@ Found by an independent tester (a model), in an unreleased change.
 - **Reused paths.** A third tester (a model) put other pairs at the moved pairs' paths. The command succeeded, and a partner's next mix used the moved pairs from the agent's copy, because only a missing
   path counted as a vanished pair. With a standby, a pair has now also vanished if its files' digests, from the home's cache or from the same 5 s, are not the logged ones.
   The pairs that have taken such a path are held back until `studio style release`. Files that have no cached digest, as after a `chmod`, and are not read in time, count as vanished.
+- **Overwritten paths.** A fourth tester (a model) moved shared pairs over files that the style's directory already had, or swapped the two. The style then had no new path, so the command read nothing, and a partner's
+  next mix used the moved pairs from the agent's copy. With a standby, the command now also hashes the style's logged paths, within the same 5 s. One that it does not read in time counts as unchanged,
+  because every definition of a large existing directory would otherwise end a sharing.
 - **Cost.** Partners cannot use the other styles until the agent runs again. An unrelated deletion beside new files also ends a style's sharing, until the owner repeats it.
 - **Tests.** `TestDefiningAStyleWithoutAnAgentEndsTheDepositOfMovedPairs`, `TestDefiningAStyleBesideAStandbyEndsTheSharingOfAnUnrecognizedMove`,
-  `TestDefiningAStyleBesideAStandbyFindsMovedPairsWhosePathsAreReused`.
+  `TestDefiningAStyleBesideAStandbyFindsMovedPairsWhosePathsAreReused`, `TestDefiningAStyleBesideAStandbyFindsAPairThatHasReplacedOneOfItsFiles`.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -103,25 +104,29 @@ func (h StoppedHome) listMovedPhotos(
 			stylesByPath[formatPath(photoPath)] = style.Name
 		}
 	}
+	expectedIDs := map[uint64]bool{}
 	for _, style := range locations {
-		for _, photoPaths := range style.PathsInUse {
+		for id, photoPaths := range style.PathsInUse {
 			for _, photoPath := range photoPaths {
-				isLogged[photoPath] = true
+				isLogged[photoPath], expectedIDs[id] = true, expectedIDs[id] || stylesByPath[photoPath] == name
 			}
 		}
 	}
 	isLoggedPath := func(photoPath string) bool { return isLogged[formatPath(photoPath)] }
-	unmatchedCount := len(slices.DeleteFunc(listing.ListPhotoPaths(name), isLoggedPath))
-	if unmatchedCount == 0 {
-		return nil, nil
-	}
 	fingerprints, deadline := readFingerprints(h.Path), time.Now().Add(maxStoppedHashDuration)
 	isExpired := func() bool { return time.Now().After(deadline) }
 	isUnchecked := func(photoPath string) bool { return !h.HasStandby || !isLoggedPath(photoPath) }
+	// A moved pair may have replaced one at a logged path. The hashing fails only when ctx ends, which must not lose the restriction.
+	unexpectedIDs, _ := listing.HashStyle(ctx, name, fingerprints, isUnchecked, isExpired)
+	unexpectedIDs = maps.Clone(unexpectedIDs)
+	maps.DeleteFunc(unexpectedIDs, func(id uint64, _ bool) bool { return expectedIDs[id] })
+	unmatchedCount := len(slices.DeleteFunc(listing.ListPhotoPaths(name), isLoggedPath))
+	if unmatchedCount+len(unexpectedIDs) == 0 {
+		return nil, nil
+	}
 	vanishedPaths, origins := map[uint64][]string{}, map[uint64][]string{}
 	for origin, style := range locations {
-		// Another pair may have taken a path. The hashing fails only when ctx ends, which must not lose the restriction.
-		presentIDs, _ := listing.HashStyle(ctx, origin, fingerprints, isUnchecked, isExpired)
+		presentIDs, _ := listing.HashStyle(ctx, origin, fingerprints, isUnchecked, isExpired) // Another pair may have taken a path.
 		for id, photoPaths := range style.PathsInUse {
 			for _, photoPath := range photoPaths {
 				if listedStyle, isListed := stylesByPath[photoPath]; !isListed || (listedStyle == origin && h.HasStandby && !presentIDs[id]) {
@@ -134,8 +139,13 @@ func (h StoppedHome) listMovedPhotos(
 		return nil, nil
 	}
 	hashedIDs, _ := listing.HashStyle(ctx, name, pairfiles.DecodeFingerprints(nil), isLoggedPath, isExpired)
+	for id := range unexpectedIDs {
+		if !hashedIDs[id] {
+			unmatchedCount++
+		}
+	}
 	for id, photoPaths := range vanishedPaths {
-		if hashedIDs[id] {
+		if hashedIDs[id] || unexpectedIDs[id] {
 			loggedPaths, unmatchedCount = append(loggedPaths, photoPaths...), unmatchedCount-1
 		} else {
 			possibleOrigins = append(possibleOrigins, origins[id]...)
