@@ -36,6 +36,16 @@ func TestResetInAStoppedHomeEndsTheSuccessorsToken(t *testing.T) {
 	require.True(t, desk.acceptsToken(response.Msg.GetToken()))
 }
 
+func TestResetInARecoveryCopyIsNotReportedAsInForce(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	live, maria := studios[0], &apiv1.Account{Name: "maria"}
+	live.startSynchronizedAgent()
+	callAgent(live, live.api.AddAccount, maria)
+	response, err := live.restoreNewHome(live.writeStudioArchive()).openHomeService().ResetToken(t.Context(), connect.NewRequest(maria))
+	require.NoError(t, err)
+	require.Equal(t, "false", response.Header().Get(agentclient.ConfirmedHeader))
+}
+
 func TestResumeThatOnlyTheLogHasEndsThePause(t *testing.T) {
 	_, studios := enrollStudios(t, 1)
 	studio := studios[0]

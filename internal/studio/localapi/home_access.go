@@ -11,18 +11,20 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 	"github.com/sketchmix/sketchmix/internal/studio/policy/policypb"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 // revokeInHome is serveInHome for a revocation, which a home with a standby leaves to the next merge instead of the coordinator.
+// A restored copy does not report it as in force either: its original may run, and reads the commit point only when it connects or decides.
 func revokeInHome[T any](ctx context.Context, openHome HomeOpener, message *T, revoke func(Home) error) (*connect.Response[T], error) {
 	var isDeferred bool
-	response, err := serveInHome(ctx, openHome, revoke, func(current *policy.Policy, _ outcome) *T {
-		isDeferred = current.DefersRevocations
-		return message
-	})
+	response, err := serveInHome(ctx, openHome, func(home Home) error {
+		isDeferred = home.GetPolicy().DefersRevocations || backup.IsRestoredCopy(home.Path)
+		return revoke(home)
+	}, func(*policy.Policy, outcome) *T { return message })
 	if err == nil && isDeferred {
 		response.Header().Set(agentclient.ConfirmedHeader, outcome{}.formatHeader())
 	}
