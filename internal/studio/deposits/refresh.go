@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/decisions"
 	"github.com/sketchmix/sketchmix/internal/studio/policy"
 )
 
@@ -62,12 +63,29 @@ func (p *Publisher) startRefresh(ctx context.Context, studio string, spec *apiv1
 	}
 	ctx, started.cancel = context.WithCancel(ctx)
 	p.config.Group.StartGoroutine(func() {
-		if p.config.Compute.Styles.WaitForUpdate(ctx, started.target.Model, started.target.Style) == nil {
+		waitForUpdate := func() error {
+			return p.config.Compute.Styles.WaitForUpdate(ctx, started.target.Model, started.target.Style)
+		}
+		if waitWithinSession(ctx, p.config.Decisions, waitForUpdate) == nil {
 			started.isTrained.Store(true)
 			p.RequestPlan()
 		}
 	})
 	return started
+}
+
+// waitWithinSession repeats wait until one call has run in a single synchronized session. Without one, added pairs are not admitted, so
+// no import or training is pending for them.
+func waitWithinSession(ctx context.Context, log *decisions.Log, wait func() error) error {
+	for {
+		initial, err := log.WaitUntil(ctx, func(current *policy.Policy) bool { return current.IsSynchronized })
+		if err == nil {
+			err = wait()
+		}
+		if err != nil || log.GetPolicy().Session == initial.Session {
+			return err
+		}
+	}
 }
 
 // findConfirmation returns a listed standing deposit, and the refreshes that have yet to learn that it has their pairs.
