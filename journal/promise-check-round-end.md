@@ -42,18 +42,37 @@ These counts follow the last three excuses below, which removed six alarms from 
 | Just after a takeover, the agent's status lacked a restriction that a command in the other home had confirmed. | Twice, at 600 ms. No script. | The agent learns of it from the coordinator. |
 | At 600 ms, 3 of 9 clean stops handed over only after 14 s. | One load. No script. | Probably the 2 s for releasing the lease. |
 
+The first three and the fifth are fixed: [the refresh](bugs/successor-refresh-before-comparison.md), [the veto](bugs/stopped-veto-makes-successor-stale.md),
+[the approval](bugs/repeated-approval-request.md) and [the handover](bugs/slow-link-skips-handover.md). The fourth [stays open](bugs/homes-that-lag-the-commit-point.md).
+
 ## What the checker excuses
 
-The third and fourth finds, and a style whose spectrum is within 25% of being nearest to its own (K4, twice), are printed and do not fail a run. These cases pass silently, and each was added after reading the record of an alarm:
+The tester added six silent excuses, each after reading the record of an alarm. The developer who fixed the finds (a model) then compared them with the manual. The records of those alarms were gone by then.
 
-- A style is private after all its pairs were replaced.
-- A lost generator is unrecoverable after a list that ends its deposit, or after an unconfirmed `share` or `pause`, whose commit no history has.
-- A refresh lacks the added pairs of a stale home.
-- A home is stale after its pairs changed while its disk refused writes.
-- A restriction in a home that was just rolled back drops the mixes that its older list forbids.
-- A refresh lacks added pairs in a studio that has held any pair back.
+| Excuse | In the manual? | Change |
+|---|---|---|
+| A style is private after all its pairs were replaced. | Yes | It had excused any list. The style must now be private. |
+| A lost generator is unrecoverable after a list that ends its deposit, or an unconfirmed `share` or `pause`. | Yes | That `share` must now restrict the deposit's style or a parent. |
+| A refresh lacks the added pairs of a stale home. | Yes | None |
+| A home is stale after its pairs changed while its disk refused writes (4 alarms). | No | It is the known issue unstored-restriction, and printed. It had required no change, and now needs one of the pairs, or a restriction, near the fault. |
+| A restriction in a home that was just rolled back drops the mixes that its older list forbids (1 alarm). | No | It is the known issue outdated-list, and printed. It now needs a rollback, and that reason for the drop. |
+| A refresh lacks added pairs in a studio that has held any pair back (1 alarm). | Only for those pairs | One hold had excused the studio for the whole run. It must now follow the addition, and precede the mix's end. |
+
+The repeated approval and staleness after a confirmed veto now fail a run. The lagging status, and a style whose spectrum is within 25% of being nearest to its own (K4), are still only printed.
+
+## Runs with the tightened checker
+
+Each had a new seed, on a machine with a load average of 90 to 210. A further run was stopped before its results, to make room for the last.
+
+| Build | Mixes | Faults | Violations |
+|---|---|---|---|
+| The four fixes, before a review | 745 | 572 | 7 mixes failed by [one recovery with a false warning](bugs/recovery-during-log-replay.md), now fixed |
+| 116fbe06 | 1,332 | 576 | 1 [outdated refresh](bugs/refresh-during-delayed-admission.md), now fixed. 1 drop by a rolled-back home, which fits outdated-list but not its excuse. 2 mixes in which one style of 16 pixels was nearer to another's spectrum (1.28 against 0.90), not explained. |
+| 742167b9 | 1,432 | 604 | 2 false alarms, because the checker reads a veto's "nothing was saved" as saved. 1 refresh without pairs that were added 16 s before it, not explained. |
+
+In each, one load missed the planted violation of the order of deliveries, which the other detected.
 
 ## Not checked
 
 No load had terms, agents of 2f407166, a restore of the cluster, or mixes across a recovery that warns. None reached the hourly sweep, a grant's lifetime or the limits on deposits. The loads of mixes do not
-assert the time of a takeover, because each change of the leader seems to prolong the lease: three made one take 28 s.
+assert the time of a takeover, because each change of the leader prolongs the lease by at least 5 s: three made one take 28 s.
