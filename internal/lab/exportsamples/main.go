@@ -118,13 +118,16 @@ func writeFinderSample(pathPrefix string, photo []uint8) error {
 }
 
 // blendLines returns two sketches of concentric black circles, one thin and one thick, and their equal blend. The thick one also has
-// a dark band. A briefly trained generator draws gray lines, for which TransportInk is a cross-fade.
+// a dark band, and the thin one a cross-hatch. A briefly trained generator draws gray lines, for which TransportInk is a cross-fade.
 func blendLines(config *gan.Config) (sketches, blended []uint8) {
 	size, strokeScale := config.ImageSize, max(1, config.ImageSize/64)
 	var layers []blend.Layer
 	for _, lineWidth := range []int{strokeScale, 3 * strokeScale} {
 		ink := plane.Generate(size, size, func(x, y int) float32 {
 			distance := math.Abs(math.Mod(math.Hypot(float64(x), float64(y)), float64(7*strokeScale)) - 3.5*float64(strokeScale))
+			if lineWidth == strokeScale && 4*y < size {
+				return 0.9 * plane.ConvertBool(min(x%8, y%8) < 2)
+			}
 			bandInk := 0.9 * plane.ConvertBool(lineWidth > strokeScale && 8*y/size == 5)
 			return plane.Clamp(float32(lineWidth+1)/2-float32(distance), bandInk, 1)
 		})

@@ -8,7 +8,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from sketchmix.builtin.network import compute_filter_responses
-from sketchmix.builtin.plane import blur_with_zero_border
+from sketchmix.builtin.plane import blur_with_zero_border, count_component_areas, label_components
 
 STEP_COUNT, BIN_COUNT = 16, 6
 
@@ -36,15 +36,30 @@ def match_features(inks: Tensor, weights: Tensor, guide: Tensor, min_guide: floa
 
 
 def dilate_planes(planes: Tensor, radius: int) -> Tensor:
-    return functional.max_pool2d(planes, 2 * radius + 1, 1, radius)
+    rows = functional.max_pool2d(planes, (1, 2 * radius + 1), 1, (0, radius))
+    return functional.max_pool2d(rows, (2 * radius + 1, 1), 1, (radius, 0))
 
 
 def erode_planes(planes: Tensor, radius: int) -> Tensor:
     return -dilate_planes(-planes, radius)
 
 
+def measure_cross_hatch(ink: Tensor) -> Tensor:
+    """Returns the ink of the nearby lines at each pixel of a dense cross-hatch, and 0 elsewhere."""
+    line_radius, cell_radius, core_radius, min_line_ink, max_area = 2, 6, 12, 0.35, 160
+    areas = count_component_areas(label_components(ink <= min_line_ink))
+    is_cell = (areas > 0) & (areas <= max_area)
+    if not is_cell.any():
+        return torch.zeros_like(ink)
+    median = areas[is_cell].median()
+    is_similar = is_cell & (2 * areas >= median) & (areas <= 2 * median)
+    hatched = dilate_planes(is_similar.float()[None], line_radius)
+    has_core = erode_planes(hatched, core_radius).max()
+    return has_core * (dilate_planes(hatched, line_radius) * dilate_planes(ink[None], cell_radius))[0]
+
+
 def measure_fills(inks: Tensor, reaches: Tensor, spreads: Tensor, stroke_scale: int) -> Tensor:
-    """Returns the ink of the darkest region at each pixel that is wider than a pen."""
+    """Returns the ink of the darkest region at each pixel that is wider than a pen, or is a dense cross-hatch."""
     line_radius, core_radius, spread_radius, outline_depth, growth_radius = (
         (length * stroke_scale + 2) // 4 for length in (2, 3, 4, 10, 12)
     )
@@ -58,6 +73,8 @@ def measure_fills(inks: Tensor, reaches: Tensor, spreads: Tensor, stroke_scale: 
     opened = dilate_planes(eroded, line_radius)
     for _ in range(growth_radius):
         cores = dilate_planes(cores, 1).minimum(opened)
+    if stroke_scale >= 4:
+        cores = cores.maximum(reaches * torch.stack([measure_cross_hatch(ink) for ink in inks]))
     return dilate_planes(cores.amax(0, keepdim=True), line_radius)[0]
 
 

@@ -13,8 +13,8 @@ import (
 const minFillInk, fullFillInk = 0.5, 0.65
 
 // measureFills returns the ink of the darkest fill at each pixel: a region of one layer that is wider than a pen. A fill has no
-// darker neighbors toward which its ink could move, so the transport would amplify its noise into blotches. spreads is the result
-// of computeInkRanges.
+// darker neighbors toward which its ink could move, so the transport would amplify its noise into blotches. A dense cross-hatch
+// counts as a fill. spreads is the result of computeInkRanges.
 func measureFills(tape *nn.Tape, layers []Layer, spreads plane.Plane, strokeScale int) plane.Plane {
 	// The lengths are in pixels at a strokeScale of 4.
 	scaleLength := func(length int) int { return (length*strokeScale + 2) / 4 }
@@ -27,6 +27,10 @@ func measureFills(tape *nn.Tape, layers []Layer, spreads plane.Plane, strokeScal
 	combinePlanes(kernel.Maximum, limits, reduceSquares(kernel.Minimum, spreads, spreadRadius))
 	fills := plane.New(spreads.Width, spreads.Height)
 	for _, layer := range layers {
+		if strokeScale >= minCrossHatchScale {
+			reach := layer.computeReach()
+			combinePlanes(kernel.Maximum, fills, measureCrossHatch(layer.Ink).MapValues(func(ink float32) float32 { return reach * ink }))
+		}
 		ink := plane.New(spreads.Width, spreads.Height)
 		nn.AddScaledValues(ink.Values, tape.Blur(wrapPlane(tape, layer.Ink), nn.NewGaussianTaps(noiseSigma)).Values, layer.computeReach())
 		eroded := reduceSquares(kernel.Minimum, ink, lineRadius)
