@@ -230,3 +230,18 @@ sketches' share would have left the pocket above the limit, and a higher limit w
 
 The blind test's nine wrong styles were trained again: the seven marked ones stay marked, and the patch search now marks the gray blots at 1.03. The threshold was chosen on them, so that is no blind
 test. Of four tuning styles with marks at fixed positions, which were scored afterwards, the three wrong ones keep their losses. The borderline one, a zipper, falls from 1.11 to 0.68.
+
+### Second blind test
+
+A tester (a model) wrote 16 new styles after the last changes of the training and the verdict, and aimed them at those changes: hatches with a second direction, lattices of marks, horizontal seams and bold lines with grain.
+Each had about 140 pairs of real photos, and was trained once through real agents at 256 pixels. A partner's sketches of three other photos were model-labelled before any verdict was read. The same pairs were then trained with c7530d31,
+which lacks those changes. Its sketches were labelled after its verdicts were seen.
+
+| Label | Marked | With c7530d31 | Errors |
+|---|---|---|---|
+| Wrong | 4 of 6 | 5 of 7 | Both miss a style that loses most of its faint seams, and one that traces only the collar, whose partners also trace prints. |
+| Good | 1 of 8 | 2 of 7 | Both mark a steep hatch that is crossed at the bottom, at 1.04 and 1.05. c7530d31 also marks a cross-hatch with diamonds. |
+| Borderline: the lines are right, and their grain is lost | 0 of 2 | 0 of 2 | |
+
+A vertical hatch that is crossed at one side now gets its second direction, and so moved from wrong to good. No label became worse, so every change stays, and no limit was changed for this test.
+The changes for horizontal seams and markers showed no effect on these styles. With the first blind test, the verdict marked 11 of 15 wrong styles and 1 of 23 good ones.
