@@ -88,9 +88,27 @@ func newStandbyRemoveCommand() *cobra.Command {
 		Example: "  sketchmix studio standby remove desk-1",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
-		_, err := call.agent.RemoveStandby(call.ctx, connect.NewRequest(&apiv1.StandbySelector{Name: call.arguments[0]}))
+		name := call.arguments[0]
+		removesOwnHome := matchesSummary(call.command, func(summary standby.Summary) bool {
+			return summary.ReadErr == nil && summary.OwnIndex >= 0 && summary.Lease.GetStandby() == summary.Lease.GetHomes()[summary.OwnIndex] &&
+				summary.Lease.GetStandby().GetName() == name
+		})
+		_, err := call.agent.RemoveStandby(call.ctx, connect.NewRequest(&apiv1.StandbySelector{Name: name}))
+		// The agent sends a removed home nothing, not even this response, so the coordinator's refusal of the key confirms the removal.
+		if err != nil && removesOwnHome && matchesSummary(call.command, standby.Summary.CanDetach) {
+			return nil
+		}
 		return err
 	})
+}
+
+// matchesSummary returns false if the command's home is not a studio's, or is unreadable.
+func matchesSummary(command *cobra.Command, predicate func(standby.Summary) bool) (isMatch bool) {
+	err := useStandbyHome(command, func(_ *standby.Home, summary standby.Summary) error {
+		isMatch = predicate(summary)
+		return nil
+	})
+	return err == nil && isMatch
 }
 
 // useStandbyHome needs no running agent.
