@@ -15,7 +15,8 @@ Found by an independent tester (a model). It is a regression of [an unreleased f
   a replaced style although the studio may have shared it again. So it does if all 8 pairs are gone.
 - **Third fix.** A style that was first shared after the backup stayed shared if it was replaced before the restored home's first scan, because that home had no earlier pairs to miss. The report now withdraws a style
   that is private in the home if its first pairs there are disjoint from the sample. On real processes the partner stops drawing, and keeps drawing with the shared pairs. A directory that is only partly copied
-  at that scan can be withdrawn too.
+  at that scan can be withdrawn too (partial-first-scan): with 2 of 90 pairs it was, in both runs on real processes. A minimum number of pairs would leave a slowly copied replacement shared, so none was added.
+  See `TestKnownBugStaleHomeWithdrawsAPartlyCopiedStyle`.
 - **Left (unsampled-replacement).** A recovery copy beside a live agent of 2f407166 withdraws a style that was replaced and shared again, as a copy of 2f407166 does. It did not after the live agent's upgrade.
   Keeping the style shared without a sample would bring back the leak. See `TestKnownBugRecoveryCopyWithdrawsAStyleThatHasNoSample`.
 - **Tests.** `TestStaleHomeWithdrawsAStyleThatWasReplacedBeforeItsFirstScan`, `TestStaleHomeWithdrawsAReplacedStyleUnlessTheStudioSharesItsNewPairs`, `TestRepeatedReplacementHidesNoOtherOfTheSameScan`, `TestHomeWithoutAScanKeyKeepsTheSamples`.

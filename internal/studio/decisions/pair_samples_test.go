@@ -209,3 +209,14 @@ func TestKnownBugRecoveryCopyWithdrawsAStyleThatHasNoSample(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "unsampled-replacement", violation)
 }
+
+func TestKnownBugStaleHomeWithdrawsAPartlyCopiedStyle(t *testing.T) {
+	t.Parallel()
+	coordinator, backup := loseHome(t, map[string]string{"spring": "cdefghijk"})
+	coordinator.connectLogWithScanKey(t, "key", backup).replaceStyles(t, map[string]string{"spring": "k"}) // The sample has the first 8.
+	var violation error
+	if policy.IsPrivate(coordinator.point.GetSharing(), "spring") {
+		violation = errors.New("the restored home has withdrawn spring, although it has only pairs that the studio shares")
+	}
+	knownbug.ExpectFailure(t, "partial-first-scan", violation)
+}

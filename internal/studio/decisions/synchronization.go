@@ -238,7 +238,7 @@ func (l *Log) Widen(ctx context.Context, build func(*policy.Policy) (*policypb.R
 		return err
 	}
 	record.Id, record.Kind = cmp.Or(record.GetId(), generateID()), policypb.Kind_KIND_WIDENING
-	record.StyleCounts = current.CountStatedStyles(record)
+	record.StyleCounts, record.RepeatsEnforcedSharing = current.CountStatedStyles(record), current.RepeatsEnforcedSharing(record)
 	request, err := current.CheckWidening(record)
 	if err = cmp.Or(err, checkWideningGuard(ctx, initial, current)); err == nil {
 		err = l.appendRecord(record.GetKind(), record, nil)

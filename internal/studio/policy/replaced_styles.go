@@ -19,6 +19,13 @@ func (p *Policy) CountStatedStyles(widening *policypb.Record) (styleCounts []uin
 	return styleCounts
 }
 
+// RepeatsEnforcedSharing returns the Record.repeats_enforced_sharing of a widening.
+func (p *Policy) RepeatsEnforcedSharing(widening *policypb.Record) bool {
+	return p.lacksRecords && len(widening.GetSharing()) > 0 && !slices.ContainsFunc(widening.GetSharing(), func(stated *apiv1.StyleSharing) bool {
+		return AllowsMore(ExtractStyle(p.Point.GetSharing(), stated.GetStyle()), stated.GetSharing())
+	})
+}
+
 // findReplacementLimits returns the styles whose latest widenings concern an earlier style of their name, each with its consent without those.
 func (p *Policy) findReplacementLimits() map[string]*apiv1.Sharing {
 	limits, previous := map[string]*apiv1.Sharing{}, &apiv1.Sharing{}
@@ -27,6 +34,7 @@ func (p *Policy) findReplacementLimits() map[string]*apiv1.Sharing {
 			style, styleCounts := stated.GetStyle(), next.record.GetStyleCounts()
 			isReplaced := index < len(styleCounts) && styleCounts[index] > 0 && styleCounts[index] < p.Membership.CountStyles(style)
 			switch {
+			case isReplaced && next.record.GetRepeatsEnforcedSharing(): // The later style had that consent, so its limit is unchanged.
 			case isReplaced && limits[style] != nil:
 				limits[style] = apiv1.IntersectSharing(limits[style], ExtractStyle(previous, style))
 			case isReplaced:

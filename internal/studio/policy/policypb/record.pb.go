@@ -184,9 +184,11 @@ type Record struct {
 	// A lower bound of the StyleProfile.generation of each style in sharing or confirmation.
 	MinGeneration uint32 `protobuf:"varint,60,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	// In a widening, the writer's membership.State.CountStyles for each entry of sharing. Release 2f407166 does not set it.
-	StyleCounts   []uint32 `protobuf:"varint,61,rep,packed,name=style_counts,json=styleCounts,proto3" json:"style_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StyleCounts []uint32 `protobuf:"varint,61,rep,packed,name=style_counts,json=styleCounts,proto3" json:"style_counts,omitempty"`
+	// Set in a widening whose sharing allows no more than the coordinator's consent did before it.
+	RepeatsEnforcedSharing bool `protobuf:"varint,62,opt,name=repeats_enforced_sharing,json=repeatsEnforcedSharing,proto3" json:"repeats_enforced_sharing,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -427,6 +429,13 @@ func (x *Record) GetStyleCounts() []uint32 {
 		return x.StyleCounts
 	}
 	return nil
+}
+
+func (x *Record) GetRepeatsEnforcedSharing() bool {
+	if x != nil {
+		return x.RepeatsEnforcedSharing
+	}
+	return false
 }
 
 // Insertion orders automatic records that tell the coordinator nothing new. They apply as if they had been committed at a position of
@@ -960,7 +969,7 @@ var File_internal_studio_policy_policypb_record_proto protoreflect.FileDescripto
 
 const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"\n" +
-	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xb5\v\n" +
+	",internal/studio/policy/policypb/record.proto\x12\x17sketchmix.studio.policy\x1a\x19api/v1/commit_point.proto\x1a\x13api/v1/studio.proto\x1a8internal/studio/membership/membershippb/membership.proto\"\xef\v\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1d.sketchmix.studio.policy.KindR\x04kind\x12\x14\n" +
@@ -998,7 +1007,8 @@ const file_internal_studio_policy_policypb_record_proto_rawDesc = "" +
 	"skippedIds\x12'\n" +
 	"\x0fscan_conditions\x186 \x01(\fR\x0escanConditions\x12%\n" +
 	"\x0emin_generation\x18< \x01(\rR\rminGeneration\x12!\n" +
-	"\fstyle_counts\x18= \x03(\rR\vstyleCountsB\x1b\n" +
+	"\fstyle_counts\x18= \x03(\rR\vstyleCounts\x128\n" +
+	"\x18repeats_enforced_sharing\x18> \x01(\bR\x16repeatsEnforcedSharingB\x1b\n" +
 	"\x19_forbids_private_requests\"u\n" +
 	"\tInsertion\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1d\n" +
