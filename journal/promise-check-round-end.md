@@ -67,10 +67,47 @@ Each had a new seed, on a machine with a load average of 90 to 210. A further ru
 | Build | Mixes | Faults | Violations |
 |---|---|---|---|
 | The four fixes, before a review | 745 | 572 | 7 mixes failed by [one recovery with a false warning](bugs/recovery-during-log-replay.md), now fixed |
-| 116fbe06 | 1,332 | 576 | 1 [outdated refresh](bugs/refresh-during-delayed-admission.md), now fixed. 1 drop by a rolled-back home, which fits outdated-list but not its excuse. 2 mixes in which one style of 16 pixels was nearer to another's spectrum (1.28 against 0.90), not explained. |
-| 742167b9 | 1,432 | 604 | 2 false alarms, because the checker reads a veto's "nothing was saved" as saved. 1 refresh without pairs that were added 16 s before it, not explained. |
+| 116fbe06 | 1,332 | 576 | 1 [outdated refresh](bugs/refresh-during-delayed-admission.md), now fixed. 1 drop by a rolled-back home, which fits outdated-list but not its excuse. 2 mixes in which one style of 16 pixels was nearer to another's spectrum (1.28 against 0.90): [faint-direction](#the-cross-hatch). |
+| 742167b9 | 1,432 | 604 | 2 false alarms, because the checker read a veto's "nothing was saved" as saved. 1 refresh without pairs that were added 16 s before it, from [a stale home](#the-refresh). |
 
 In each, one load missed the planted violation of the order of deliveries, which the other detected.
+
+## The remaining alarms
+
+Another developer (a model) read their records. None led to a change of the product.
+
+### The refresh
+
+The first guess was a gap in the day's two fixes of the refresh. But the partner's home had been stale for 81 s, by the known issue unstored-restriction. Such a home admits no added pairs, as the manual says,
+and its `studio status` named both pairs and the remedy. The checker excused a stale home only for 60 s after its event.
+
+The home stayed stale because the load's owner widened and narrowed its lists, and only an unchanged `studio share` confirms a style. Once every style required approval, the home lost no standing deposit by being stale,
+so the agent emitted `problem_resolved`, and the owner stopped repeating the command. That event can mislead a person too, and no event reports the waiting pairs. Both are unchanged.
+
+A script repeated this with processes of 742167b9 and a rolled-back home. The refresh had the earlier revision, and the added pairs after an unchanged `studio share`. Without the rollback, it had them at once.
+
+### The cross-hatch
+
+Style 6 is a cross-hatch, and style 3 has only its vertical lines. The sketches of the first mix show both directions, the horizontal one with half the amplitude (model-labelled). The second mix reused those weights,
+so the checker gave it the same spectrum without drawing it.
+
+Four requesters then learned 40 revisions of style 6, three times with each build. The ratio is that of the two directions' amplitudes in the sketches of 15 photos. No mix was marked `poor`.
+
+| Build | Trainings | Median ratio | Lowest | Below 0.7 | Nearer to style 3 |
+|---|---|---|---|---|---|
+| 2f407166 | 480 | 0.92 | 0.39 | 36 | 5 |
+| c7530d31 | 480 | 0.93 | 0.41 | 28 | 1 |
+| 742167b9 | 480 | 0.94 | 0.49 | 18 | 0 |
+
+So this is faint-direction, and the changes of the model since c7530d31 did not cause it. Its entry had said two thirds, and now has these figures.
+
+The training is not the only cause. At each of 6 seeds, the same weights drew a ratio of about 0.5 beside a requester of style 3, and of 0.67 to 0.76 beside another. `strokeAligner` selects the candidate that is most similar
+to the earlier members' strokes, which probably favors their direction. Requesters of style 3 had 39 of the 82 low ratios. No fix was tried, because it would change the sketches of stored generators.
+
+### The checker
+
+It no longer counts "nothing was saved" as saved, except in "nothing was saved that allows more", which follows a stored restriction. It also excuses a refresh if the partner's last status between the addition and the request says
+that this style accepts no new pairs, and the home has reported its staleness. Both records of 742167b9 then had no violation, and the checker detected the same planted ones. The loads were not run again.
 
 ## Not checked
 
