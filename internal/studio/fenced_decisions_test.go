@@ -33,7 +33,7 @@ func (s *testStudio) startAgentWithDirectory() {
 func getCallError[Request, Response any](
 	studio *testStudio, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
 ) error {
-	_, err := method(studio.ctx, connect.NewRequest(request))
+	_, err := method(coordinatortest.NewContext(studio.t), connect.NewRequest(request))
 	return err
 }
 

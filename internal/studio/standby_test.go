@@ -58,6 +58,7 @@ func (h *testHome) startRoles() {
 // waitForAgent returns once the home runs an agent whose status meets condition.
 func (h *testHome) waitForAgent(description string, condition func(*apiv1.AgentStatus) bool) {
 	h.t.Helper()
+	ctx := coordinatortest.NewContext(h.t)
 	coordinatortest.WaitUntil(h.t, description, func() bool {
 		var err error
 		if h.agent = h.current.Load(); h.agent == nil {
@@ -65,7 +66,7 @@ func (h *testHome) waitForAgent(description string, condition func(*apiv1.AgentS
 		} else if h.api, err = agentclient.Open(h.config.Home); err != nil {
 			return false
 		}
-		response, err := h.api.GetStatus(h.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		response, err := h.api.GetStatus(ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
 		return err == nil && condition(response.Msg)
 	})
 }

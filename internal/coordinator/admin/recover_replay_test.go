@@ -52,9 +52,7 @@ func TestRecoveryPlanWaitsForTheReplayOfTheLog(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 3)
 	_, err := cluster.Admin.UpdateSettings(coordinatortest.NewContext(t), &apiv1.Settings{OfflineTimeoutMs: 12_345})
 	require.NoError(t, err)
-	for _, node := range cluster.Nodes {
-		cluster.StopNode(node.Name)
-	}
+	stopNodesAtLevel3(t, cluster)
 	var remainingCount atomic.Int32
 	cluster.ConfigureNode = func(_ string, config *coordinator.Config) { config.WrapHandler = reportReplay(t, &remainingCount) }
 	cluster.StartNode("node-1")
