@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -45,12 +46,20 @@ func StartAgent(t *testing.T, config studio.Config) *Agent {
 	t.Cleanup(agent.Stop)
 	agent.AgentServiceClient, err = agentclient.Open(config.Home)
 	require.NoError(t, err)
-	coordinatortest.WaitUntil(
-		t,
-		"the agent is ready",
-		func() bool { return CallMethod(t, agent.GetStatus, &apiv1.GetAgentStatusRequest{}).GetIsReady() },
-	)
+	agent.WaitUntilReady()
 	return agent
+}
+
+// WaitUntilReady polls rarely, because the import and the training run at a lower priority than the test, whose calls would starve them.
+func (a *Agent) WaitUntilReady() {
+	a.t.Helper()
+	const pollInterval = 250 * time.Millisecond
+	a.WaitForStatus("the agent is ready", func(status *apiv1.AgentStatus) bool {
+		if !status.GetIsReady() {
+			time.Sleep(pollInterval)
+		}
+		return status.GetIsReady()
+	})
 }
 
 // CallMethod calls a unary method that must succeed.

@@ -42,7 +42,7 @@ func StartHome(t *testing.T, config studio.Config) *Agent {
 // JoinStandby returns a new home of the standby "desk".
 func (a *Agent) JoinStandby(dataDirectory string) string {
 	a.t.Helper()
-	a.WaitForStatus("the agent is ready", (*apiv1.AgentStatus).GetIsReady)
+	a.WaitUntilReady()
 	token := CallMethod(a.t, a.AddStandby, &apiv1.StandbySelector{Name: "desk"}).GetToken()
 	request := standby.JoinRequest{Token: token, Home: a.t.TempDir(), DataDirectory: dataDirectory}
 	_, err := standby.Join(coordinatortest.NewContext(a.t), request)

@@ -65,7 +65,7 @@ func startStudios(t *testing.T, names ...string) (studios []*testStudio) {
 		studios = append(studios, started)
 	}
 	for _, started := range studios {
-		started.WaitForStatus("the agent is ready", (*apiv1.AgentStatus).GetIsReady)
+		started.WaitUntilReady()
 	}
 	return studios
 }
