@@ -102,6 +102,22 @@ so their wall times are upper bounds.
 
 The race detector drops a quarter of what is put into a `sync.Pool`, so a pool of large compressors saves little in tests.
 
+## Polling that starved the agents
+
+Two runs of `studio/terms` with the race detector and without `nice`, beside a load above 160, timed out before their agents were ready. It was no hang: in a
+reproduction, the statuses showed imports that advanced, and had reached 40 to 98% after 105 s. Imports and trainings run at nice 10, and 32 tests asked for
+the status every 10 ms at nice 0. `.ci/run` starts the tests at nice 10, with which the same set-ups took at most 31 s. `studiotest.Agent.WaitUntilReady` now polls every 250 ms.
+
+| Only the set-ups, 32 at once on 4 shared cores at nice 0, one run each | CPU time at nice 0; at nice 10 | Result |
+|---|---|---|
+| Every 10 ms | 457; 67 s | 28 lines of `--- FAIL`, including parent tests |
+| Every 250 ms | 51; 81 s | All ready within 26 s |
+
+Other programs at nice 0 can still starve those threads, so on a busy host the tests need `nice -n 10`.
+
+Two new tests had risks that were found by reading, and failed in no run. `TestRecoveryPlanWaitsForTheReplayOfTheLog` stopped its nodes without waiting for feature level 3.
+`TestRestartedCutOffAgentShowsOnlyTheEndsThatItsStandbyHas` takes 51 s, and its calls shared the studio's 2 minutes. `getCallError` and `waitForAgent` now have their own.
+
 ## Left
 
 - A command without an agent makes one attempt of 5 s, so a longer stall fails the tests that expect its confirmation.
