@@ -44,7 +44,7 @@ func traceFaithfully(ink plane.Plane, size int, limit nodeLimit) sketchParts {
 	if hasRegions && (!best.isFaithful || best.loss > 1) {
 		second := tracer.runAttempt(smoothed, traceOptions{keepsTones: true})
 		isCloser := second.loss < max(1, maxLossShare*best.loss) && second.lostArea <= max(best.lostArea, maxLostAreaWithStrokes)
-		if second.isFaithful && (!best.isFaithful || isCloser) {
+		if second.isFaithful && (!best.isFaithful || isCloser) && !blursBoldLines(second.rendered, ink) {
 			best = second
 		}
 	}

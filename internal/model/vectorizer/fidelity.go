@@ -100,3 +100,18 @@ func isFaithful(rendered, ink, isOmitted plane.Plane, size int) bool {
 	inkedShare := ink.Blur(sigma).SelectAbove(minCountedInk).ComputeMean()
 	return multiplyPlanes(difference, difference).ComputeMean() <= maxRMSError*maxRMSError*inkedShare
 }
+
+// blursBoldLines reports whether most of ink is black, and rendered has wide gray regions where black alternates with paper. Such
+// regions have the mean ink of the lines, so the other measures favor them.
+func blursBoldLines(rendered, ink plane.Plane) bool {
+	const minInk, minGrayInk, minBlackShare, radius, minRange, maxBlurredShare = 0.1, 0.2, 0.52, 2, 0.6, 0.05
+	inkedShare := ink.SelectAbove(minInk).ComputeMean()
+	if ink.SelectAbove(solidInk).ComputeMean() <= minBlackShare*inkedShare {
+		return false
+	}
+	isGray := rendered.MapValues(func(drawn float32) float32 { return plane.ConvertBool(drawn > minGrayInk && drawn < solidInk) })
+	hasLinesOnPaper := erodePlane(ink, radius).CombineValues(dilatePlane(ink, radius), func(lightest, darkest float32) float32 {
+		return plane.ConvertBool(lightest < minGrayInk && darkest-lightest > minRange)
+	})
+	return multiplyPlanes(erodePlane(isGray, 1), hasLinesOnPaper).ComputeMean() > maxBlurredShare*inkedShare
+}
