@@ -117,7 +117,9 @@ func useStandbyHome(command *cobra.Command, use func(*standby.Home, standby.Summ
 	if err != nil {
 		return err
 	}
-	dial, err := pendingtraffic.NewCounter(getHome(command)).NewDialer(credentials.GetProfile().GetAgentProxyURL())
+	traffic := pendingtraffic.NewCounter(getHome(command))
+	defer traffic.Close()
+	dial, err := traffic.NewDialer(credentials.GetProfile().GetAgentProxyURL())
 	if err != nil {
 		return err
 	}

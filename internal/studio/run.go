@@ -53,6 +53,7 @@ func Run(ctx context.Context, config Config, runAgent func(context.Context, *Age
 		return err
 	}
 	r.config.roleTraffic = newRoleTraffic(config.Home)
+	defer r.config.roleTraffic.pending.Close()
 	if r.dial, err = client.NewCountingDialer(config.ProxyURL, &client.ByteCounts{PrepareWrite: r.config.roleTraffic.countWrite}); err != nil {
 		return err
 	}

@@ -77,10 +77,15 @@ func OpenHomeService(home string) (apiv1connect.AgentServiceClient, error) {
 		url, token, err := agentclient.ReadAddress(home)
 		return agentclient.NewForStandby(url, token), err
 	}
-	dial, err := pendingtraffic.NewCounter(home).NewDialer(credentials.GetProfile().GetAgentProxyURL())
 	return localapi.NewHomeClient(func(_ context.Context, use func(localapi.Home) error) error {
+		traffic := pendingtraffic.NewCounter(home)
+		defer traffic.Close()
+		dial, err := traffic.NewDialer(credentials.GetProfile().GetAgentProxyURL())
+		if err != nil {
+			return err
+		}
 		return useRecords(home, func(tables *records.Store) error { return useHome(home, tables, credentials, dial, use) })
-	}), err
+	}), nil
 }
 
 // serveRestrictions stores the owner's restrictions in a standby's replica until ctx ends, and returns once none is in progress. Each

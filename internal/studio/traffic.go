@@ -45,13 +45,12 @@ func newRoleTraffic(home string) *roleTraffic {
 	return &roleTraffic{pending: pendingtraffic.NewCounter(home)}
 }
 
-// countWrite is a client.ByteCounts.PrepareWrite. It never fails, because an agent whose store has failed must hand over its lease.
+// countWrite is a client.ByteCounts.PrepareWrite. It never fails during Run, because an agent whose store has failed must hand over its lease.
 func (t *roleTraffic) countWrite(sizeBytes int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.agent == nil {
-		t.pending.AddBytes(sizeBytes)
-		return nil
+		return t.pending.CountWrite(sizeBytes)
 	}
 	_ = t.agent.byteCounts.PrepareWrite(sizeBytes)
 	t.agent.byteCounts.Sent.Add(uint64(sizeBytes))

@@ -1,12 +1,13 @@
 // Package pendingtraffic counts the bytes that a home's processes send without a ledger, until an agent has recorded them.
 //
-// The count is one file, which a standby, an agent and commands share. Nothing here syncs or fails, because no disk may delay a
+// The count is one file, which a standby, an agent and commands share. No change of it syncs or fails, because no disk may delay a
 // withdrawal or a takeover.
 package pendingtraffic
 
 import (
 	"encoding/binary"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -29,6 +30,7 @@ type Counter struct {
 	mutex sync.Mutex
 	// unstoredBytes is the sum of the changes that the file lacks. Each later call tries to store it.
 	unstoredBytes int64
+	isClosed      bool
 }
 
 // NewCounter accesses no file. The state directory of home need not exist yet.
@@ -36,12 +38,27 @@ func NewCounter(home string) *Counter {
 	return &Counter{path: filepath.Join(pki.GetStateDirectory(home), "pending-traffic-v1")}
 }
 
-// NewDialer returns a dialer that calls AddBytes before each write.
+// Close ends the access to the home's files. An HTTP client can still write to a connection after its own Close has returned.
+func (c *Counter) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+}
+
+// CountWrite is a client.ByteCounts.PrepareWrite. It fails only after Close, so that no uncounted byte is sent.
+func (c *Counter) CountWrite(sizeBytes int) error {
+	c.AddBytes(sizeBytes)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+// NewDialer returns a dialer that calls CountWrite before each write.
 func (c *Counter) NewDialer(proxyURL string) (client.DialFunc, error) {
-	return client.NewCountingDialer(proxyURL, &client.ByteCounts{PrepareWrite: func(sizeBytes int) error {
-		c.AddBytes(sizeBytes)
-		return nil
-	}})
+	return client.NewCountingDialer(proxyURL, &client.ByteCounts{PrepareWrite: c.CountWrite})
 }
 
 // AddBytes raises the count.
@@ -59,7 +76,7 @@ func (c *Counter) RefreshCount() uint64 { return c.updateCount(0) }
 func (c *Counter) updateCount(changeBytes int64) uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.unstoredBytes += changeBytes; c.unstoredBytes == 0 && c.readFile() == 0 {
+	if c.unstoredBytes += changeBytes; c.isClosed || c.unstoredBytes == 0 && c.readFile() == 0 {
 		return 0
 	}
 	lock := flock.New(c.path + ".lock")

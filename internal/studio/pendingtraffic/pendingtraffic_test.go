@@ -1,6 +1,7 @@
 package pendingtraffic
 
 import (
+	"net"
 	"os"
 	"sync"
 	"testing"
@@ -46,4 +47,13 @@ func TestCounterKeepsItsChangesWhileTheFileIsUnavailable(t *testing.T) {
 	require.NoError(t, lock.Close())
 	require.EqualValues(t, 7, counter.RefreshCount())
 	require.EqualValues(t, 7, NewCounter(home).RefreshCount())
+}
+
+func TestClosedCounterCreatesNoFileAndAllowsNoWrite(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.Mkdir(pki.GetStateDirectory(home), 0o700))
+	counter := NewCounter(home)
+	counter.Close()
+	require.ErrorIs(t, counter.CountWrite(24), net.ErrClosed)
+	require.NoError(t, os.Remove(pki.GetStateDirectory(home)), "the directory is empty")
 }

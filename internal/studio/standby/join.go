@@ -64,6 +64,7 @@ func Join(ctx context.Context, request JoinRequest) (*apiv1.AgentLease, error) {
 	}
 	uncertified, keyErr := pki.NewUncertifiedCredentials(token.GetStudio(), key, response.Authority)
 	traffic := pendingtraffic.NewCounter(request.Home)
+	defer traffic.Close()
 	dial, dialErr := traffic.NewDialer(profile.ProxyURL)
 	if err := cmp.Or(keyErr, dialErr); err != nil {
 		return nil, err
