@@ -109,6 +109,32 @@ to the earlier members' strokes, which probably favors their direction. Requeste
 It no longer counts "nothing was saved" as saved, except in "nothing was saved that allows more", which follows a stored restriction. It also excuses a refresh if the partner's last status between the addition and the request says
 that this style accepts no new pairs, and the home has reported its staleness. Both records of 742167b9 then had no violation, and the checker detected the same planted ones. The loads were not run again.
 
+## The run of 70cdbc5f
+
+The last check had 13 loads, 1,332 mixes and 613 faults, with the seed 298485. It **failed with 6 violations**, all of the rule that a refresh has the added pairs of a partner without a standing deposit:
+6 of the 24 such refreshes in the load with four standbys. Again, one load missed the planted violation of the order of deliveries, which the other detected.
+
+A developer (a model) read the record. All six have one cause, the known issue unstored-restriction, in the one studio that had no standby.
+
+| Seconds | The partner's record |
+|---|---|
+| 0 | Its disk fails during `studio share --require-approval`, which exits with "cannot store the change". The coordinator commits the restriction, and the agent exits. |
+| 14 | The agent restarts. It has the restriction from the coordinator, but lacks its record, so the home is stale. |
+| 15 | The owner adds two pairs. Within a second, `studio status` reports that the style accepts no new pairs, and names the remedy. |
+| 19 to 78 | Six refreshes are requested, and get the earlier revision. |
+| 60 | The owner widens the style's list, which confirms nothing. |
+| 115 | The owner repeats `studio share` unchanged while the agent is down. The command succeeds, but a stopped home only restricts, so it confirms nothing either. |
+| 121 | The first `problem` event names the staleness, for the other style. |
+| 181 | The owner repeats `studio share` unchanged at the running agent, which imports both pairs 0.15 s later. |
+
+So the refreshes got the pairs that the studio had last shared, as the manual says of a stale home. The requesters did not get the added pairs, and the owner got no event about them:
+both styles required approval, so the home had lost no standing deposit, and `CheckOfflineUse` reported no problem. This is the gap of [the earlier alarm](#the-refresh), here from the restart onwards.
+
+The checker's excuse needs both that status and an earlier event. Evaluated again on the record, its condition on the status holds for all six, and only the event is missing.
+
+Neither the product nor the checker was changed, and the load was not run again. A stale home cannot tell whether its missing record held a pair back, so admitting the pairs would be unsafe.
+An event for waiting pairs would help the owner and satisfy the checker, but these refreshes would get the same revision. No script repeated this sequence.
+
 ## Not checked
 
 No load had terms, agents of 2f407166, a restore of the cluster, or mixes across a recovery that warns. None reached the hourly sweep, a grant's lifetime or the limits on deposits. The loads of mixes do not
