@@ -229,3 +229,37 @@ The mean has gained, mostly by woodcut. **Fineliner and hatch are still worse th
 
 **The question.** Since cbb68f0c, requesters train patterned and grainy styles for longer, which raised p99 by 18% on one machine, and the homes store more for each mix. What is the main figure now, beside 2f407166,
 and do the hard loads still complete? One host cannot run 40 studios' trainings at their own speeds, so the cluster again has one machine for each of the 40 studios and 3 nodes.
+
+The machines were of AMD's family 25, with a median peak of 102 to 108 GFLOP/s. The driver was written again. Each studio trained its own base once for each build, and later runs reused it; 70cdbc5f reused those of e6e14009.
+A request is timed until `mix create --wait` exits. Up to three generators of each studio then drew a photo, without an error. Those sketches were neither scored nor viewed.
+The limits use the operations of cbb68f0c's shortest training, so they are too low for patterned styles. The limit without deposits is that of the section above.
+The load with 3,000 mixes is `scenario generate --seed 7 --mixes 3000`, and the deletions came without added pairs or list changes, so neither compares with the section above.
+
+| Runs, in order | Build | p99, s | The release's, alternating | CPU-seconds of studio-15's mixes |
+|---|---|---|---|---|
+| Calm | e6e14009 | 3.40, 3.92, 3.65 | 16.23, 17.85, 18.59 | 3.7, 3.9, 3.7 |
+| Seeds 5811; 5812; 5813 | e6e14009 | 2.40; 3.07; 3.65 | | |
+| Leader crash; approval; no offline use | e6e14009 | 4.44; 7.90; 7.45 | | 5.3 with approval |
+| 3,000 mixes; no deposits; deletions | e6e14009 | 13.3; 46.7; 120.6 | | |
+| Calm | 70cdbc5f | 9.12, 4.74, 6.06 | 23.49, 18.66, 25.32 | 6.8, 5.0, 5.5 |
+| Approval | b98bf908; 70cdbc5f | 10.19; 10.86 | | 6.7; 7.1 |
+| Calm | b98bf908 | 6.48 | | 5.7 |
+
+Every mix completed, none was marked poor, and every history verified. One run failed in its setup and was repeated: the driver had started two empty nodes while the previous run's third still ran.
+
+**The later calm runs are slower, most likely because one machine was.** Studio-15, a laptop, took 1.3 to 1.8 times the CPU time for the same 25 new styles, while all studios' sum stayed at 89 to 91 s. The release and b98bf908 were slow then too.
+But e6e14009 did not run again, so the two commits were not compared directly. With b98bf908 that sum was 84 s, so the later fixes of the sketches cost about 7% of the requesters' work.
+
+| Seconds, e6e14009 | Calm, first run | Approval | 3,000 mixes | No deposits | Deletions |
+|---|---|---|---|---|---|
+| A studio's last request is acknowledged: half; 90%; last | 8.9; 9.9; 10.2 | 8.9; 9.9; 10.1 | 10.0; 10.2; 10.3 | 8.9; 9.9; 10.1 | 8.9; 9.9; 10.1 |
+| It has its last deposit | 9.1; 10.0; 10.3 | 9.9; 11.2; 12.1 | 10.0; 10.2; 10.3 | 45.3; 45.6; 45.8 | 121.4; 121.7; 121.9 |
+| Its last generator is durable | 9.4; 10.3; 12.5 | 10.5; 11.9; 19.0 | 10.1; 16.6; 23.8 | 45.6; 46.7; 56.1 | 121.6; 122.9; 127.0 |
+| Studios' time up to the 90%, in %: computing; disk; receiving | 27.5; 0.2; 1.2 | 28.5; 0.2; 5.0 | 43.5; 0.9; 1.5 | 43.7; 0.0; 1.5 | 10.0; 0.0; 0.4 |
+| Waiting for the coordinator; for partners; for a designer | 7; 0; 64 | 5; 23; 38 | 13; 0; 41 | 0; 48; 6 | 1; 81; 8 |
+| The slowest 1%: queued; computing; partners | 2.5; 0.9; 0.0 | 5.0; 1.8; 1.2 | 13.2; 0.2; 0.0 | 3.8; 1.8; 40.4 | 21.8; 1.8; 96.8 |
+
+**What stands in the way** is still the laptops' computing. A calm mix has its deposits after 0.5 s at p99, and then waits in the queue of one laptop that is nearly always busy, so a slightly slower processor lengthens p99 out of proportion.
+With approval, a laptop trains 32 new styles instead of 20.
+
+On one idle machine at 16 pixels, 70cdbc5f had a p99 of 0.95, 0.94 and 0.92 s, and the release, alternating, 1.34, 1.35 and 1.37.

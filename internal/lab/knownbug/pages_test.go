@@ -37,10 +37,8 @@ func TestPagesAndExpectedFailuresHaveTheSameIDs(t *testing.T) {
 	for _, path := range []string{"docs/known-issues.md", "docs/limits.md"} {
 		page, err := fs.ReadFile(repository, path)
 		require.NoError(t, err)
-		for _, match := range idListPattern.FindAllStringSubmatch(string(page), -1) {
-			for id := range strings.FieldsSeq(strings.ReplaceAll(match[1], ",", "")) {
-				pagePaths[id] = path
-			}
+		for _, id := range listIDs(string(page)) {
+			pagePaths[id] = path
 		}
 	}
 	require.NotEmpty(t, testPaths)
@@ -50,4 +48,22 @@ func TestPagesAndExpectedFailuresHaveTheSameIDs(t *testing.T) {
 	for id, path := range pagePaths {
 		assert.NotEmpty(t, testPaths[id], "%s lists the ID %s, which no test has", path, id)
 	}
+}
+
+func TestReadmeNamesEveryOpenBug(t *testing.T) {
+	readme, err := os.ReadFile("../../../README.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(readme), "## Known issues")
+	section, _, _ = strings.Cut(section, "\n## ")
+	page, err := os.ReadFile("../../../docs/known-issues.md")
+	require.NoError(t, err)
+	require.NotEmpty(t, listIDs(section))
+	assert.ElementsMatch(t, listIDs(string(page)), listIDs(section))
+}
+
+func listIDs(text string) (ids []string) {
+	for _, match := range idListPattern.FindAllStringSubmatch(text, -1) {
+		ids = append(ids, strings.Fields(strings.ReplaceAll(match[1], ",", ""))...)
+	}
+	return ids
 }
