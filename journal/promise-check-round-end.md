@@ -139,3 +139,8 @@ An event for waiting pairs would help the owner and satisfy the checker, but the
 
 No load had terms, agents of 2f407166, a restore of the cluster, or mixes across a recovery that warns. None reached the hourly sweep, a grant's lifetime or the limits on deposits. The loads of mixes do not
 assert the time of a takeover, because each change of the leader prolongs the lease by at least 5 s: three made one take 28 s.
+
+## The other final checks
+
+On 70cdbc5f, all 331 recorded reproduction scripts found their bug absent. Seventeen were adapted to intended changes: a function's new argument, level 5 and its grants, a refusal, and the exit code of a saved but unconfirmed change.
+Six rolling upgrades from 2f407166, with live mixes, a standby, a worker and an external trainer, lost and revived nothing. The data and backups of all four releases opened whole.
