@@ -127,3 +127,9 @@ Two new tests had risks that were found by reading, and failed in no run. `TestR
 - In the tests of `studio`, one timeout of 2 minutes still bounds all calls that use a studio's `ctx`.
 - The stalled runs were without the race detector, one to four for each of `studio`, `studio/web`, `studio/terms`, `studio/standby`, `admin`, `server`, `cli` and `client`.
   They find only wide windows.
+
+## A partition that let replies through
+
+`TestUnawareSurvivorFailsTheCommandAndNeverServes` failed once on an idle machine, because the recovery succeeded. Its partition failed only the dialers' writes. But an acceptor replies with its membership to a dialer that has missed a recovery,
+so the cut-off node learned of it if that reply came before its own next write. The command was then right to succeed. The partition now fails reads too, and the assertions are unchanged.
+With each blocked write failing 3 s late, the old test failed in 6 of 6 runs, and the new one in none of 6.

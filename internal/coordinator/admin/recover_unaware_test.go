@@ -24,6 +24,15 @@ type blockableConn struct {
 	isBlocked func() bool
 }
 
+// Read discards what arrives during a block, because an acceptor replies with its membership to a dialer that has missed a recovery.
+func (c blockableConn) Read(data []byte) (int, error) {
+	count, err := c.Conn.Read(data)
+	if c.isBlocked() {
+		return 0, net.ErrClosed
+	}
+	return count, err
+}
+
 func (c blockableConn) Write(data []byte) (int, error) {
 	if c.isBlocked() {
 		return 0, net.ErrClosed
